@@ -1,6 +1,6 @@
 """The builds of a job whose point moves."""
 
-import json
+import dataclasses
 import os
 import zlib
 from collections.abc import Mapping
@@ -10,7 +10,7 @@ from typing import Any
 import numpy as np
 
 from hashferry._descent import Sample, Vector
-from hashferry._driver import PauliJob, PauliResult, job_text, result_of
+from hashferry._driver import PauliJob, PauliResult, fields_of, result_of
 from hashferry._native import UsageError
 from hashferry._start import guard_of
 
@@ -25,6 +25,10 @@ class MovingJob(PauliJob):
         """A search has no use for errors or warnings."""
         (reply,) = self._ask([{"evaluate": self._checked(point), "errors": False}])
         return Sample(point, float(reply["value"]), np.array(reply["gradient"], np.float64), reply.get("growth", 1.0))
+
+    def build(self, line: Mapping[str, Any]) -> None:
+        """Like `rebuild`, with any fields of such a line."""
+        self._ask([line])
 
     def result(self, point: Vector) -> PauliResult:
         """It gives no warning, since the walk may yet leave that point."""
@@ -45,8 +49,7 @@ class Builds:
         self._processes, self._dir, self._options = processes, dir, options
         # The first build is of the job as it was given, so that its mistakes are named in the user's own file.
         self.job, self.count, self.moves = self._launch(job, "build-1"), 1, 1
-        text = job_text(job) if isinstance(job, Mapping) else Path(job).read_text(encoding="utf-8-sig")
-        self.fields: dict[str, Any] = json.loads(text)
+        self.fields = fields_of(job)
         if self.fields.get("gradient") is False:
             self.job.close()
             raise UsageError("the job has no gradient, and `minimize` needs one")
@@ -103,6 +106,19 @@ class Builds:
 
     def result(self, point: Vector) -> PauliResult:
         return self.job.result(self.pinned(point))
+
+    def estimated(self, point: Vector, known: PauliResult) -> PauliResult:
+        """`known`, the result at a build's own point, with its estimate. Unless it is exact, that builds once more."""
+        if known.accuracy is None or known.verdict is not None or self.fields.get("estimate") is False:
+            return known
+        if known.accuracy == "exact":
+            known = dataclasses.replace(known, verdict="exact", value_estimated_error=known.value_error)
+            return dataclasses.replace(known, gradient_estimated_error=known.gradient_error)
+        self.job.close()
+        point = self.pinned(point)
+        fields = {**self.fields, "parameters": point, "evaluate_at": [], "estimate": True}
+        self.job = self._launch(fields, f"estimate-{zlib.crc32(point.tobytes()):08x}")
+        return self.job.result(point)
 
     def close(self) -> None:
         self.job.close()

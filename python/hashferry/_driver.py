@@ -8,6 +8,7 @@ import tempfile
 import warnings
 import weakref
 from collections.abc import Callable, Iterable, Mapping, Sequence
+from pathlib import Path
 from typing import Any, Literal
 
 import numpy as np
@@ -20,6 +21,7 @@ from hashferry._start import check_fields, guard_of
 from hashferry._strings import real
 
 Accuracy = Literal["exact", "estimated", "strayed", "unknown"]
+Verdict = Literal["exact", "estimated", "strayed", "not_converged"]
 
 # A point whose growth is larger has strayed.
 MOST_GROWTH = 3
@@ -30,12 +32,14 @@ DOUBTS = {
     "and the gradient may be far off. `job.rebuild(point)` builds there, and `hashferry.minimize` does so by itself",
     "strayed": "the point has left what the job's build can answer, so the value and the gradient may be far off. "
     "`job.evaluate(point)` gives their errors, and `job.rebuild(point)` builds there. At its own point, truncate less",
-    "unknown": "the accuracy of this answer is unknown: the cut-offs drop too much for its error to be estimated, "
-    "or the job's `dir` holds it without one. Truncate less, or in a job with a gradient raise `error_terms`",
+    "unknown": "the accuracy of this answer is unknown: the cut-offs drop too much for its error to be bounded, "
+    "or the job's `dir` holds it without one. Give the job `estimate=True` for a likely error, or truncate less",
+    "not_converged": "the value has not converged: the cut-offs drop too much for its error to be estimated. "
+    "Truncate less",
 }
 
 # How the launcher's log says the same.
-LOGGED_DOUBTS = ("accuracy is unknown", "what the build can answer")
+LOGGED_DOUBTS = ("accuracy is unknown", "what the build can answer", "has not converged")
 
 
 @dataclasses.dataclass(frozen=True)
@@ -95,6 +99,12 @@ class PauliResult:
     growth: float | None = None
     """With a gradient and a cut-off, how many times more the build's pairs lose at this point than at their own.
     Over 3, the point has strayed."""
+    value_estimated_error: float | None = None
+    """With `estimate`, how far `value` is likely to be off. It is `None` unless the verdict is exact or estimated."""
+    gradient_estimated_error: NDArray[np.float64] | None = None
+    """The same for the slopes, but only roughly."""
+    verdict: Verdict | None = None
+    """With `estimate`, whether there is one, or else whether to build at this point or to truncate less."""
 
 
 class Standing:
@@ -306,8 +316,10 @@ class PauliJob:
         If its `dir` holds steps already, `continue_from` must first say whether these are repeated or added to.
         A step that outgrows the budget raises `BudgetError`, and a bad one `ValueError`. Neither is added.
         """
+        if "grown_steps" not in self._launcher.ready:
+            raise BadCallError("a job with a gradient cannot grow. `hashferry.Objective` can add a gate to one")
         gates = list(gates)
-        request = {"grow": json.loads(json.dumps([dict(gate) for gate in gates], default=plain)), "at": at}
+        request = {"grow": plain_entries(gates), "at": at}
         if self._guard is not None:
             self._guard.check_step(gates, is_at_end=at == "end")
         try:
@@ -333,7 +345,7 @@ class PauliJob:
 
     def _tell_doubts(self, replies: Iterable[Reply], stacklevel: int) -> None:
         for reply in replies:
-            doubt = "stale" if reply.get("growth", 1) > MOST_GROWTH else reply.get("accuracy")
+            doubt = "stale" if reply.get("growth", 1) > MOST_GROWTH else reply.get("verdict", reply.get("accuracy"))
             if doubt in DOUBTS and self._told_doubts.get(doubt) != self._standing.builds:
                 self._told_doubts[doubt] = self._standing.builds
                 # Python shows one text once for each line of the caller, so the text names the build.
@@ -433,6 +445,11 @@ def job_text(job: Mapping[str, Any], *, allow_nan: bool = True) -> str:
     return json.dumps(with_real_observable(job), default=plain, allow_nan=allow_nan)
 
 
+def fields_of(job: str | os.PathLike[str] | Mapping[str, Any]) -> dict[str, Any]:
+    """A copy of a job's fields, as its file has them."""
+    return dict(json.loads(job_text(job) if isinstance(job, Mapping) else Path(job).read_text(encoding="utf-8-sig")))
+
+
 def with_real_observable(job: Mapping[str, Any]) -> dict[str, Any]:
     """Measures imaginary parts against the largest coefficient, so that small units hide none."""
     try:
@@ -445,6 +462,11 @@ def with_real_observable(job: Mapping[str, Any]) -> dict[str, Any]:
         if isinstance(term["coefficient"], complex | np.complexfloating):
             term["coefficient"] = real(coefficient, largest)
     return {**job, "observable": terms}
+
+
+def plain_entries(entries: Iterable[Mapping[str, Any]]) -> list[dict[str, Any]]:
+    """Copies of some gates or terms, as a file would have them."""
+    return list(json.loads(json.dumps([dict(entry) for entry in entries], default=plain)))
 
 
 def plain(value: object) -> object:

@@ -16,7 +16,7 @@ from numpy.typing import NDArray
 
 from hashferry._builds import Builds
 from hashferry._descent import Curvature, Sample, Vector, descend, dot
-from hashferry._driver import MOST_GROWTH, Accuracy
+from hashferry._driver import MOST_GROWTH, Accuracy, Verdict
 from hashferry._native import AccuracyWarning, BudgetError
 from hashferry._surroundings import TURN, Promise, Surroundings, largest_coefficient
 
@@ -77,6 +77,9 @@ class Minimum:
     gradient_error: Vector | None = None
     kept: float | None = None
     accuracy: Accuracy | None = None
+    value_estimated_error: float | None = None
+    gradient_estimated_error: Vector | None = None
+    verdict: Verdict | None = None
 
 
 def minimize(
@@ -103,6 +106,8 @@ def minimize(
     The start and each step are logged with their values, and given to `callback` as the parameters and the value. If
     that raises `StopIteration`, the walk ends there, and has not converged.
 
+    One more build at the end gives the estimated error, unless the job has `"estimate": false`.
+
     One build is alive at a time. `options` are those of `PauliJob`. With a `dir`, each build is kept in a folder
     within it, and the same call after a crash builds none of them again.
     """
@@ -117,12 +122,17 @@ def minimize(
             is_converged = False
         point, value, gradient, _ = walk.best
         point, found = builds.pinned(point), walk.result
+        try:
+            found = builds.estimated(point, found)
+        except BudgetError as error:
+            LOG.warning("the minimum has no estimated error, since that needs more memory: %s", error)
         if found.gradient is not None:
             gradient[builds.held] = found.gradient[builds.held]
-        if found.accuracy in ("strayed", "unknown"):
-            doubt = f"the minimum may be far off: its accuracy is {found.accuracy!r}. Read its errors, or truncate less"
+        if (label := found.verdict or found.accuracy) not in (None, "exact", "estimated"):
+            doubt = f"the minimum may be far off: its accuracy is {label!r}. Read its errors, or truncate less"
             warnings.warn(doubt, AccuracyWarning, stacklevel=2)
-        errors = (found.value_error, found.gradient_error, found.kept, found.accuracy)
+        bounds = (found.value_error, found.gradient_error, found.kept, found.accuracy)
+        errors = (*bounds, found.value_estimated_error, found.gradient_estimated_error, found.verdict)
         return Minimum(point, value, gradient, is_converged, builds.count, walk.history, walk.noise, *errors)
 
 

@@ -11,6 +11,7 @@ from hashferry._strings import qubits_of
 # These mean the same whatever the converter has seen. Any other field must have its check in `GuardedQubits`.
 NEUTRAL_FIELDS = {"kind", "qubits", "observable", "parameters", "evaluate_at", "gradient", "check", "absorb", "errors"}
 NEUTRAL_FIELDS |= {"error_terms", "min_coefficient", "max_weight", "max_length", "max_terms", "slope_floor"}
+NEUTRAL_FIELDS |= {"estimate"}
 
 
 class ConvertedNoise(dict[str, Any]):

@@ -41,3 +41,22 @@ def test_mistakes_are_named() -> None:
         hashferry.converge(quench(5, 1), 1, memory="1MiB")
     with pytest.raises(hashferry.InputError, match="qubit"):
         hashferry.converge(quench(5, 1) | {"qubits": 2}, 1)
+
+
+def test_it_ends_at_a_tolerance_and_minimize_has_an_estimate_too() -> None:
+    job = quench(10, 4)
+    best = hashferry.converge(job, 2, tolerance=5e-3)
+    assert best.is_converged and best.limited_by == "tolerance" and best.ladder[0].kept < best.ladder[-1].kept
+    assert 0 < abs(best.value - exact_value(job, job["parameters"])) < best.value_estimated_error <= 5e-3
+    least = hashferry.minimize(job | {"min_coefficient": 1e-4}, 2)
+    assert abs(least.value - exact_value(job, least.parameters)) < least.value_estimated_error <= least.value_error
+
+
+def test_a_false_plateau_has_not_converged() -> None:
+    """Three cut-offs of this quench agree on 0.926(5), and its value is 0.9024."""
+    bonds = [(site, site + 1) for site in range(16) if site % 4 < 3] + [(site, site + 4) for site in range(12)]
+    step = [{"pauli": f"X{one} X{other}", "angle": -0.02} for one, other in bonds]
+    step += [{"pauli": f"Z{site}", "angle": -0.02 * 3.04438} for site in range(16)]
+    job = {"kind": "pauli", "qubits": 16, "observable": [{"pauli": "Z5", "coefficient": 1}], "gates": step * 80}
+    found = hashferry.converge(job | {"gradient": False, "min_coefficient": 1e-5}, 2, tolerance=0.01)
+    assert not found.is_converged and 0.02 < abs(found.value - 0.9024) < found.value_estimated_error

@@ -65,7 +65,7 @@ def test_a_minimum_has_the_errors_of_a_build_at_its_point() -> None:
     assert best.gradient_error.tolist() == there.gradient_error.tolist() and 0 < best.value_error < 1e-3
     bare = hashferry.minimize({**fields, "errors": False}, 1)
     assert (bare.history, bare.value_error) == (best.history, None)
-    with pytest.warns(AccuracyWarning, match="unknown"):
+    with pytest.warns(AccuracyWarning, match="not_converged"):
         assert hashferry.minimize({**LOSSY, "min_coefficient": 2}, 1).accuracy == "unknown"
 
 

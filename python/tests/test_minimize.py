@@ -100,7 +100,11 @@ def test_it_takes_a_file_and_a_folder_and_says_when_it_ran_out_of_builds(tmp_pat
     first, again = (hashferry.minimize(tmp_path / "job.json", 2, max_builds=2, dir=tmp_path / "kept") for _ in range(2))
     assert (first.is_converged, first.builds) == (False, 2)
     assert np.array_equal(first.parameters, again.parameters)
-    assert sorted(path.name[:7] for path in (tmp_path / "kept").iterdir()) == ["build-1", "build-2"]
+    assert sorted(path.name[:-9] or path.name for path in (tmp_path / "kept").iterdir()) == [
+        "build-1",
+        "build-2",
+        "estimate",
+    ]
     # Its second build is at another point.
     assert hashferry.minimize(tmp_path / "job.json", 2, radius=0.1, max_builds=2, dir=tmp_path / "kept").builds == 2
 

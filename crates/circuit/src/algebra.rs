@@ -49,6 +49,15 @@ pub trait Algebra {
         false
     }
 
+    /// Whether each two bits of a key, from bit 0 on, are a *site*, and a key's worth is the product of its sites' worths,
+    /// as with Pauli strings in a product state. Estimates of the error need that, in a [bounded](Self::is_bounded) algebra.
+    fn has_sites(&self) -> bool {
+        false
+    }
+
+    /// Makes [`keep`](Self::keep) stricter by so many steps, for an estimate's coarser runs. With 0 it is as before.
+    fn coarsen(&mut self, _steps: u32) {}
+
     /// What a coefficient of 1 adds to the value. Terms that are worth 0 let replays skip whatever only feeds them.
     fn worth(&mut self, keys: &[u64], worths: &mut [f64]) -> Result<()>;
 

@@ -69,6 +69,12 @@ pub struct Solve {
     /// With --fit, begin no cut-off that is expected to end after so much work in all, such as 10min
     #[arg(long, value_name = "TIME", value_parser = time, requires = "fit")]
     pub within: Option<Duration>,
+    /// Give a pauli job's values estimated errors beside their bounds. A build then takes about twice as long
+    #[arg(long)]
+    pub estimate: bool,
+    /// With --fit, end at the first cut-off whose estimated error is no larger than this
+    #[arg(long, value_name = "ERROR", requires = "fit")]
+    pub tolerance: Option<f64>,
     /// For `PauliJob`: keep a default folder only if the same launch could resume it
     #[arg(long, hide = true)]
     pub tidy: bool,

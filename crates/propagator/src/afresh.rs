@@ -23,8 +23,9 @@ use hashferry_core::{Error, Result, Save, World};
 use self::errors::{Gauge, Ledger};
 use self::notes::Notes;
 use self::remembered::{OF_LATEST_REQUEST, OF_OWN_POINTS, Remembered};
-use super::build::{Build, OwnTerms, Setting, Threshold};
+use super::build::{Build, OwnTerms, Sample, Setting, Threshold};
 use super::earlier::Heritage;
+use super::estimate::{Coarser, Estimate};
 use super::limits::{self, NEGLIGIBLE_IN_BUILD, keeps_faint_terms};
 use super::resizing::Resizes;
 use super::state::common_value;
@@ -59,6 +60,9 @@ pub struct Propagation {
     /// Under [`max_terms`](Propagator::set_max_terms).
     #[serde(skip)]
     pub capping: Option<Capping>,
+    /// If it has errors, and propagations are [estimated](Propagator::estimate_propagations).
+    #[serde(skip)]
+    pub estimate: Option<Estimate>,
 }
 
 /// In place of a request's digest, which is odd. The circuit's digests are then the part's name.
@@ -67,6 +71,7 @@ const PART: u64 = 0;
 pub const POSITION: &str = "propagation";
 const READINGS: &str = "readings of the propagation";
 const LEDGER: &str = "errors of the propagation";
+const COARSER: &str = "coarser runs";
 const GAIN: &str = "gain of the propagation";
 
 /// After so many stages, the ranks see whether leaks are still worth counting.
@@ -145,6 +150,10 @@ pub struct Afresh {
     /// See [`Propagator::expect_parts`].
     whole_gain: f64,
     pub readout: Option<Arc<dyn Readout>>,
+    /// Those for the latest propagation that had any.
+    pub coarser: Coarser,
+    /// The point of the latest terms, if they have draws.
+    drawn_at: Option<Point<'static>>,
 }
 
 impl Afresh {
@@ -162,6 +171,8 @@ impl Afresh {
             has_shed_code: false,
             whole_gain: 1.0,
             readout: None,
+            coarser: world.saved().optional_value(COARSER)?.unwrap_or_default(),
+            drawn_at: None,
         })
     }
 
@@ -187,6 +198,17 @@ impl Afresh {
         self.run.as_ref().map(|(position, build)| (&**build, &position.values[..]))
     }
 
+    /// What the latest terms have drawn on this rank, at which point, and their coarser runs.
+    pub fn evidence(&self) -> Option<(Sample, &Point<'static>, &Coarser)> {
+        let (_, build) = self.run.as_ref().filter(|(at, _)| self.coarser.are_done_for(at.request ^ at.circuit))?;
+        Some((build.sample()?, self.drawn_at.as_ref()?, &self.coarser))
+    }
+
+    /// The result that was remembered under this digest. All ranks must call it.
+    pub fn recall(&self, world: &mut World, digest: u64) -> Result<Option<Propagation>> {
+        self.results.recall(world, digest)
+    }
+
     pub fn results_bytes(&self) -> u64 {
         self.results.charged_bytes()
     }
@@ -209,6 +231,9 @@ impl Afresh {
             }
             if let Some(gain) = &position.ledger.gain {
                 save.value(GAIN, gain);
+            }
+            if self.coarser.digest != 0 {
+                save.value(COARSER, &self.coarser);
             }
         }
     }
@@ -281,7 +306,20 @@ impl<A: Algebra> Propagator<A> {
         self.ready_to_pass(world, point)?;
         world.expect_alike(stops.as_bytes());
         let passed = engine::all_or_fail(world, "a propagation", |world| {
-            self.take_up(world, point, stops)?;
+            let request = self.request(point, stops);
+            // Terms that are on their way are not given up for the sake of an estimate.
+            let is_new = !self.can_go_on(point, request)?;
+            if self.samples_losses() && is_new {
+                self.run_coarser(world, point, request ^ self.circuit.digest())?;
+            }
+            self.take_up(world, point, request, !is_new)?;
+            if self.samples_losses() {
+                self.state.afresh.drawn_at = Some(point.clone().into_owned());
+                let (_, build) = self.state.afresh.run.as_mut().expect("it was started");
+                if is_new {
+                    build.start_draws(world)?;
+                }
+            }
             self.tell_own_stops(world, 0)?;
             self.pass_gates(world, None, point, (0, stops))
         });
@@ -293,6 +331,19 @@ impl<A: Algebra> Propagator<A> {
         let (position, _) = self.state.afresh.run.as_mut().expect("it has passed the gates");
         position.passed = Some(self.circuit.digest_up_to(gates)?);
         Ok(())
+    }
+
+    /// Those of a run so many steps coarser, for which the cut-off and the algebra have been set. It leaves no terms.
+    pub(crate) fn value_and_dropped(&mut self, world: &mut World, point: &Point<'_>, steps: u64) -> Result<[f64; 2]> {
+        let request = log::digest(self.request(point, &[]) ^ steps, point);
+        self.take_up(world, point, request, self.can_go_on(point, request)?)?;
+        self.pass_gates(world, None, point, (0, &[]))?;
+        let setting = setting(&self.circuit, point, self.fresh_threshold(), 0);
+        let (_, mut build) = self.state.afresh.run.take().expect("it has passed the gates");
+        let terms = build.settle(setting, &mut self.algebra)?;
+        let mut sums = [value(&mut self.algebra, terms)?, build.losses()];
+        world.all_reduce(&mut sums, |a, b| a + b)?;
+        Ok([sums[0], sums[1].max(0.0).sqrt() * self.circuit.unit()])
     }
 
     /// The second half of [`propagate`](Self::propagate).
@@ -336,15 +387,20 @@ impl<A: Algebra> Propagator<A> {
             })?;
             readings.push(Reading { sums, distance });
         }
+        let (values, seconds, dropped) =
+            (position.values.clone(), position.seconds, losses.sqrt() * self.circuit.unit());
+        let is_estimated = self.estimator.estimates_propagations && self.estimator.mode == ErrorMode::On;
+        let estimate = is_estimated.then(|| self.estimate_terms(world, [value, dropped], &errors)).transpose()?;
         let found = Propagation {
             readings,
+            estimate,
             value,
-            dropped: losses.sqrt() * self.circuit.unit(),
+            dropped,
             terms: count as u64,
             pairs,
-            values: position.values.clone(),
+            values,
             sums,
-            seconds: position.seconds + self.clock.elapsed().as_secs_f64(),
+            seconds: seconds + self.clock.elapsed().as_secs_f64(),
             errors: (self.estimator.mode == ErrorMode::On).then_some(errors),
             earlier_rules,
             capping: cap.map(|cap| Capping {
@@ -366,7 +422,18 @@ impl<A: Algebra> Propagator<A> {
         read: impl FnOnce(&mut A, OwnTerms<'_>) -> Result<Vec<f64>>,
     ) -> Result<Propagation> {
         let point = &point.into();
-        let digest = self.request(point, stops) ^ self.circuit.digest();
+        self.propagate_as(world, self.request(point, stops) ^ self.circuit.digest(), point, stops, read)
+    }
+
+    /// The same, with the digest under which it is remembered.
+    pub(crate) fn propagate_as(
+        &mut self,
+        world: &mut World,
+        digest: u64,
+        point: &Point<'_>,
+        stops: &[usize],
+        read: impl FnOnce(&mut A, OwnTerms<'_>) -> Result<Vec<f64>>,
+    ) -> Result<Propagation> {
         if let Some(known) = self.recall_propagation(world, point, digest)? {
             self.state.afresh.drop_own_terms();
             self.tell_known_stops(world, &known)?;
@@ -416,7 +483,9 @@ impl<A: Algebra> Propagator<A> {
         let (gauge, stored) = (Gauge::new(&self.circuit, &self.algebra)?, found.errors.take());
         let gauge = gauge.with_gain(stored.is_none().then(|| self.circuit.gain(point)).transpose()?);
         let errors = || stored.unwrap_or_else(|| gauge.limits(found.value, &found.values));
-        Ok(Some(Propagation { errors: (self.estimator.mode == ErrorMode::On).then(errors), ..found }))
+        let errors = (self.estimator.mode == ErrorMode::On).then(errors);
+        let estimate = found.estimate.filter(|_| errors.is_some() && self.estimator.estimates_propagations);
+        Ok(Some(Propagation { errors, estimate, ..found }))
     }
 
     /// Changes to a circuit with the same words, parameters and count of term values. If it only adds gates after those of the latest
@@ -470,25 +539,34 @@ impl<A: Algebra> Propagator<A> {
         Ok(())
     }
 
-    /// Goes on from the latest terms if they are on the way, and otherwise from the observable.
-    fn take_up(&mut self, world: &mut World, point: &Point<'_>, stops: &[usize]) -> Result<()> {
-        let (request, circuit, gates) = (self.request(point, stops), &self.circuit, self.circuit.gate_count());
-        let (threshold, run) = (self.fresh_threshold(), &mut self.state.afresh.run);
-        match run {
-            Some((at, _)) if (at.request, at.circuit, at.passed) == (request, circuit.digest(), None) => {}
-            // Terms of earlier rules are only read. More gates are passed from the observable.
-            Some((at, build))
-                if at.request == request
-                    && (!at.ledger.has_earlier_rules || build.gates_done() == gates)
-                    && keeps_faint_terms(at.ledger.gain.unwrap_or(1.0)) == keeps_faint_terms(circuit.gain(point)?)
-                    && at.passed == Some(circuit.digest_up_to(build.gates_done().min(gates))?) =>
-            {
-                at.seconds *= f64::from(at.circuit == circuit.digest());
+    /// Whether the latest terms are on the way to the end of the circuit, for this request.
+    fn can_go_on(&self, point: &Point<'_>, request: u64) -> Result<bool> {
+        let (circuit, gates) = (&self.circuit, self.circuit.gate_count());
+        let Some((at, build)) = self.state.afresh.run.as_ref().filter(|(at, _)| at.request == request) else {
+            return Ok(false);
+        };
+        // Terms of earlier rules are only read. More gates are passed from the observable.
+        Ok((at.circuit, at.passed) == (circuit.digest(), None)
+            || ((!at.ledger.has_earlier_rules || build.gates_done() == gates)
+                && keeps_faint_terms(at.ledger.gain.unwrap_or(1.0)) == keeps_faint_terms(circuit.gain(point)?)
+                && at.passed == Some(circuit.digest_up_to(build.gates_done().min(gates))?)))
+    }
+
+    /// Goes on from the latest terms if it `goes_on`, and otherwise from the observable.
+    fn take_up(&mut self, world: &mut World, point: &Point<'_>, request: u64, goes_on: bool) -> Result<()> {
+        let (circuit, threshold, run) = (&self.circuit, self.fresh_threshold(), &mut self.state.afresh.run);
+        match run.as_mut().filter(|_| goes_on) {
+            Some((at, _)) if at.passed.is_none() => {}
+            Some((at, build)) => {
+                if at.circuit != circuit.digest() {
+                    at.seconds = 0.0;
+                    build.stop_draws();
+                }
                 (at.circuit, at.passed, at.ledger.turning) = (circuit.digest(), None, circuit.turning(point)?);
                 at.ledger.gain = None;
                 at.ledger.add_gain(circuit.gain(point)?);
             }
-            _ => {
+            None => {
                 *run = None;
                 let (position, build) =
                     start(world, circuit, point, threshold, self.estimator.mode, &mut self.algebra)?;

@@ -50,7 +50,9 @@ impl<A: Algebra> Propagator<A> {
         }
         self.use_build(world);
         points.iter().take(MOST_POINTS).for_each(|point| world.expect_alike(&log::digest(0, point).to_le_bytes()));
-        self.state.afresh.drop_terms();
+        if !self.owes_estimate() {
+            self.state.afresh.drop_terms();
+        }
         self.build_now(world)?;
         engine::all_or_fail(world, "an evaluation", |world| self.run_built_pass(world, points))?;
         if self.state.is_serving && self.state.climbing.is_none() {

@@ -9,6 +9,7 @@
 //! | drop what cannot reach the value | `hashferry_replay::Prune` | the `plan` |
 //! | evaluate at any point | `evaluation`, `pass` | the `log` |
 //! | say how far each evaluation may be off | `errors` | |
+//! | and how far it is likely to be | `estimate` | |
 //! | or take one point's value, and retain nothing | `afresh` | |
 
 mod afresh;
@@ -16,6 +17,7 @@ mod build;
 mod capping;
 mod earlier;
 mod errors;
+mod estimate;
 mod evaluation;
 mod growth;
 mod ladder;
@@ -53,6 +55,7 @@ pub use self::capping::Capping;
 use self::earlier::Names;
 pub use self::errors::{Accuracy, ErrorMode, Errors, LEAST_KEPT, MOST_GROWTH, Norms, is_stale};
 use self::errors::{Estimator, Findings};
+pub use self::estimate::{Estimate, Verdict};
 use self::growth::Growth;
 pub use self::growth::expected_growth;
 pub use self::ladder::{Ladder, LadderBound, NEEDS_GIVEN_MEMORY, Rung};
@@ -188,11 +191,22 @@ impl<A: Algebra> Propagator<A> {
 
     /// Makes later evaluations use the pairs of another point. That takes a new build.
     pub fn move_to<'a>(&mut self, point: impl Into<Point<'a>>) -> Result<()> {
-        let point = point.into();
+        self.take_point(point.into())?;
+        self.name_build()
+    }
+
+    /// Both [`grow`](Self::grow) and [`move_to`](Self::move_to). It reads neither the old circuit nor the old point.
+    #[doc(hidden)]
+    pub fn move_with_circuit(&mut self, world: &mut World, circuit: Circuit, point: Point<'_>) -> Result<()> {
+        self.take_point(point)?;
+        self.grow(world, circuit)
+    }
+
+    fn take_point(&mut self, point: Point<'_>) -> Result<()> {
         self.check(&point)?;
         self.point_room.resize(point.room_bytes())?;
         self.point = point.into_owned();
-        self.name_build()
+        Ok(())
     }
 
     /// Says that what is built or propagated from now on is for [requests](World::share_requests). A later attempt that
@@ -283,6 +297,9 @@ impl<A: Algebra> Propagator<A> {
             self.forget_build(world)?;
         }
         self.tell_of_blind_spots(world)?;
+        if self.owes_estimate() {
+            self.estimate_build(world)?;
+        }
         self.clock = Instant::now();
         engine::admission_mut(world).note_build();
         if world.is_resumed() && !self.is_built() {
@@ -393,6 +410,12 @@ impl<A: Algebra> Propagator<A> {
 
     fn is_built(&self) -> bool {
         matches!(self.state.phase, Phase::Ready(..))
+    }
+
+    /// Whether the next step of a build is its estimate, whose terms the last commit may hold.
+    fn owes_estimate(&self) -> bool {
+        let is_begun = self.state.progress.build == self.digest() && !matches!(self.state.phase, Phase::Unbuilt);
+        !is_begun && self.builds_begin_with_estimate()
     }
 
     fn forget_build(&mut self, world: &mut World) -> Result<()> {

@@ -1,7 +1,7 @@
 //! What a job computes. Rank 0 publishes an [`Answer`], encoded with postcard.
 
 use hashferry::PropagationErrors;
-pub use hashferry::{Accuracy, Capping, Ladder, LadderBound, Rung, is_stale};
+pub use hashferry::{Accuracy, Capping, Estimate, Ladder, LadderBound, Rung, Verdict, is_stale};
 use serde::{Deserialize, Serialize};
 
 /// A finished job's result, and the time that it took.
@@ -85,6 +85,8 @@ pub struct Expectation {
     pub term_values: Vec<f64>,
     /// See [`hashferry::Evaluation::growth`]. The reference has none.
     pub growth: Option<f64>,
+    /// If the job asks for it: that of the value, and where that has an error, a rough one for each slope.
+    pub estimate: Option<(Estimate, Vec<f64>)>,
     /// The reference has none, and a job may leave them out.
     pub errors: Option<Errors>,
 }
@@ -144,6 +146,8 @@ pub struct Fresh {
     pub readings: Vec<Reading>,
     /// If the job has `max_terms`.
     pub capping: Option<Capping>,
+    /// That of the value, if the job asks for it and has no build.
+    pub estimate: Option<Estimate>,
     /// What the build's pairs give at that point, if there is a build.
     pub replayed: Option<Expectation>,
 }
@@ -181,6 +185,7 @@ pub struct Passed {
 
 /// The reply of a `pauli` job that serves.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "there is one at a time")]
 pub enum Outcome {
     /// By [`Method::Replayed`](crate::job::Method::Replayed).
     Replayed(Expectation),

@@ -89,10 +89,13 @@ impl Server {
             let asked = match job.parse_rebuild(&text) {
                 Ok(Some(rebuild)) => {
                     let latest = self.is_shared.then(|| self.latest_build(ranks)).transpose()?;
-                    let (moved, request) = latest.as_ref().map_or(&asker, |(latest, _)| latest).rebuild(&rebuild);
-                    Ok((request, built as Reader, Some(moved)))
+                    let moved = latest.as_ref().map_or(&asker, |(latest, _)| latest).rebuild(rebuild);
+                    moved.map(|(moved, request)| (request, built as Reader, Some(moved)))
                 }
-                Ok(None) => job.parse_query(&text).map(|query| (asker.point(&query), evaluated as Reader, None)),
+                Ok(None) => {
+                    let query = asker.with_gates().unwrap_or(job).parse_query(&text);
+                    query.map(|query| (asker.point(&query), evaluated as Reader, None))
+                }
                 Err(error) => Err(error),
             };
             match asked {

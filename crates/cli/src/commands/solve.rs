@@ -139,6 +139,14 @@ fn read_job(arguments: &Solve) -> Result<Job> {
         let option = if arguments.serve { "--serve" } else { "--points" };
         return Err(usage(format!("{option} needs a pauli job, which {} is not", arguments.job.display())));
     }
+    if arguments.estimate || arguments.tolerance.is_some() {
+        let (option, file) = (if arguments.estimate { "--estimate" } else { "--tolerance" }, arguments.job.display());
+        match &mut job {
+            Job::Pauli(job) if job.additions.errors.are_wanted => job.additions.errors.are_estimated = true,
+            Job::Pauli(_) => return Err(usage(format!("{option} needs the errors, and {file} has \"errors\": false"))),
+            Job::Synthetic(_) => return Err(usage(format!("{option} needs a pauli job, which {file} is not"))),
+        }
+    }
     if arguments.fit {
         let Job::Pauli(job) = &mut job else {
             return Err(usage(format!("--fit needs a pauli job, which {} is not", arguments.job.display())));
@@ -147,7 +155,11 @@ fn read_job(arguments: &Solve) -> Result<Job> {
             let file = arguments.job.display();
             return Err(usage(format!("--fit and the \"max_terms\" of {file} both choose the cut-off; leave one out")));
         }
-        job.additions.fit = Some(Fit { seconds: arguments.within.map(|time| time.as_secs_f64()) });
+        let tolerance = arguments.tolerance;
+        if tolerance.is_some_and(|tolerance| !(tolerance > 0.0 && tolerance.is_finite())) {
+            return Err(usage("--tolerance must be finite and above 0"));
+        }
+        job.additions.fit = Some(Fit { seconds: arguments.within.map(|time| time.as_secs_f64()), tolerance });
     }
     Ok(job)
 }

@@ -2,7 +2,9 @@
 
 use std::fmt;
 
-use hashferry_workloads::answer::{Accuracy, Capping, Errors, Expectation, Fresh, Outcome, is_stale};
+use hashferry_workloads::answer::{
+    Accuracy, Capping, Errors, Estimate, Expectation, Fresh, Outcome, Verdict, is_stale,
+};
 use serde::Serialize;
 
 use super::readings::Readings;
@@ -41,6 +43,8 @@ pub struct Pauli {
     readings: Readings,
     #[serde(flatten)]
     grounds: Option<Grounds>,
+    #[serde(flatten)]
+    estimated: Option<Estimated>,
     #[serde(skip_serializing_if = "Option::is_none")]
     growth: Option<f64>,
     #[serde(skip_serializing_if = "std::ops::Not::not")]
@@ -52,6 +56,29 @@ pub struct Pauli {
 struct Grounds {
     kept: Option<f64>,
     accuracy: &'static str,
+}
+
+/// The errors are null unless the verdict is exact or estimated.
+#[derive(Serialize)]
+pub(super) struct Estimated {
+    value_estimated_error: Option<f64>,
+    /// Left out if the job has no gradient.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    gradient_estimated_error: Option<Option<Vec<f64>>>,
+    verdict: &'static str,
+}
+
+impl Estimated {
+    pub(super) fn new(Estimate { verdict, error }: Estimate, of_slopes: Option<Vec<f64>>) -> Self {
+        let gradient_estimated_error = of_slopes.map(|errors| error.and(Some(errors)));
+        Self { value_estimated_error: error, gradient_estimated_error, verdict: verdict.name() }
+    }
+
+    /// A value with this estimate. There is nothing unless that is the verdict.
+    pub(super) fn of_value(&self, value: f64, bound: Option<f64>) -> Option<String> {
+        let error = self.value_estimated_error.filter(|_| self.verdict == Verdict::Estimated.name())?;
+        Some(format!("{} (estimated; the bound is {:?})", with_error(value, Some(error)), rounded_up(bound?)))
+    }
 }
 
 impl From<Outcome> for Pauli {
@@ -73,6 +100,7 @@ impl From<Outcome> for Pauli {
                 errors,
                 readings,
                 capping,
+                estimate,
                 replayed: None,
                 earlier_rules,
             }) => {
@@ -90,6 +118,7 @@ impl From<Outcome> for Pauli {
                     slopes,
                     slopes_error,
                     readings,
+                    estimated: estimate.map(|estimate| Estimated::new(estimate, None)),
                     earlier_rules,
                     ..own
                 }
@@ -104,11 +133,23 @@ impl Pauli {
         Self { value, value_error: errors.map(|errors| errors.value), grounds, ..Self::default() }
     }
 
-    fn replayed(Expectation { value, gradient, term_values, growth, errors, earlier_rules }: Expectation) -> Self {
+    fn replayed(
+        Expectation { value, gradient, term_values, growth, estimate, errors, earlier_rules }: Expectation,
+    ) -> Self {
         let own = Self::of_value(value, errors.as_ref());
         let (of_terms, gradient_error) = errors.map(|errors| (errors.values, errors.slopes)).unzip();
         let term_values_error = of_terms.unwrap_or_default();
-        Self { gradient: Some(gradient), gradient_error, term_values, term_values_error, growth, earlier_rules, ..own }
+        let estimated = estimate.map(|(estimate, of_slopes)| Estimated::new(estimate, Some(of_slopes)));
+        Self {
+            gradient: Some(gradient),
+            gradient_error,
+            term_values,
+            term_values_error,
+            growth,
+            estimated,
+            earlier_rules,
+            ..own
+        }
     }
 
     /// Errors always are.
@@ -121,11 +162,14 @@ impl Pauli {
 
 /// The number has all of its digits. The error has two, and is rounded up.
 pub(super) fn with_error(number: f64, error: Option<f64>) -> String {
-    let Some(error) = error else { return format!("{number:?}") };
+    error.map_or_else(|| format!("{number:?}"), |error| format!("{number:?} ± {:?}", rounded_up(error)))
+}
+
+fn rounded_up(error: f64) -> f64 {
     let shown = |error: f64| format!("{error:.1e}").parse::<f64>().expect("a float reads back");
     // Steps of under a hundredth pass over no number of two digits.
     let raised = (0..12).map(|steps| shown(error * 1.009f64.powi(steps))).find(|&raised| raised >= error);
-    format!("{number:?} ± {:?}", raised.filter(|raised| raised.is_finite()).unwrap_or(error))
+    raised.filter(|raised| raised.is_finite()).unwrap_or(error)
 }
 
 pub(super) fn with_errors(numbers: &[f64], errors: &[f64]) -> String {
@@ -139,7 +183,17 @@ impl fmt::Display for Pauli {
         let slopes = |slopes, errors| with_errors(slopes, if is_unknown { &[] } else { errors });
         // A value may have a useful bound where its slopes have none.
         let error = self.value_error.filter(|&error| !is_unknown || error < self.value.abs());
-        write!(f, "value {}{}", with_error(self.value, error), if is_unknown { " (accuracy unknown)" } else { "" })?;
+        let estimated = self.estimated.as_ref();
+        let doubt = match estimated.map(|estimated| estimated.verdict) {
+            Some(verdict) if verdict == Verdict::NotConverged.name() => " (not converged)",
+            Some(verdict) if verdict == Verdict::Strayed.name() && !is_stale(self.growth) => " (strayed)",
+            _ if is_unknown => " (accuracy unknown)",
+            _ => "",
+        };
+        match estimated.and_then(|estimated| estimated.of_value(self.value, self.value_error)) {
+            Some(text) => write!(f, "value {text}")?,
+            None => write!(f, "value {}{doubt}", with_error(self.value, error))?,
+        }
         match self.growth {
             Some(f64::MAX) => write!(f, " (strayed)")?,
             Some(growth) if is_stale(self.growth) => write!(f, " (strayed, growth {growth:.1})")?,
@@ -156,7 +210,12 @@ impl fmt::Display for Pauli {
             write!(f, " (at most {} terms, last cut-off {min_coefficient:.2e})", super::Count(most_terms))?;
         }
         if let Some(gradient) = &self.gradient {
-            write!(f, ", gradient [{}]", slopes(gradient, self.gradient_error.as_deref().unwrap_or_default()))?;
+            match estimated.and_then(|estimated| estimated.gradient_estimated_error.as_ref()?.as_ref()) {
+                Some(errors) => write!(f, ", gradient [{}]", with_errors(gradient, errors))?,
+                None => {
+                    write!(f, ", gradient [{}]", slopes(gradient, self.gradient_error.as_deref().unwrap_or_default()))?
+                }
+            }
         }
         if !self.term_values.is_empty() {
             write!(f, ", term values [{}]", with_errors(&self.term_values, &self.term_values_error))?;

@@ -47,6 +47,14 @@ fn checks_keep_their_bits() {
 }
 
 #[test]
+fn estimates_keep_their_bits() {
+    for gradient in [false, true] {
+        let fields = json!({"estimate": true, "gradient": gradient, "max_weight": null, "min_coefficient": 2e-4});
+        assert_kills_change_nothing(fields, &[]);
+    }
+}
+
+#[test]
 fn the_operator_keeps_its_bytes() {
     let changes = json!({"gradient": false, "evaluate_at": [], "operator": {"folder": "out"}});
     assert_kills_change_nothing(changes, &["out/terms-0-of-3.npy", "out/terms-1-of-3.npy", "out/terms-2-of-3.npy"]);

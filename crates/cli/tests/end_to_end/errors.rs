@@ -143,3 +143,58 @@ fn the_errors_of_served_points_are_timed() {
     assert!(seconds("[0.6, 0.9]") > Some(0.0));
     assert_eq!(seconds(r#"{"evaluate": [0.6, 0.9], "errors": false}"#), Some(0.0));
 }
+
+#[test]
+fn an_estimate_changes_no_other_number_and_is_the_same_served_or_resized() {
+    for fields in kinds() {
+        let scratch = ring(&fields);
+        let plain = scratch.json("solve job.json -n 2")["evaluations"].clone();
+        let all = scratch.json("solve job.json -n 2 --estimate --dir state")["evaluations"].clone();
+        let mut first = all[0].as_object().unwrap().clone();
+        let [error, of_slopes, verdict] =
+            ["value_estimated_error", "gradient_estimated_error", "verdict"].map(|name| first.remove(name));
+        assert_eq!((&Value::from(first), verdict), (&plain[0], Some("estimated".into())));
+        assert!(error.unwrap().as_f64() <= plain[0]["value_error"].as_f64(), "{all}");
+        assert_eq!(of_slopes.is_some_and(|errors| errors[1].is_f64()), plain[0]["gradient"].is_array());
+
+        assert_eq!(scratch.json("solve job.json -n 3 --estimate --dir state --resize")["evaluations"], all);
+        assert_eq!(scratch.json("solve job.json -n 3 --dir state")["evaluations"], plain);
+        let point = scratch.read_json("job.json")["parameters"].clone();
+        assert_eq!(replies(&scratch, "solve job.json -n 2 --estimate", &[point])[0], all[0]);
+        let text = scratch.run("solve job.json -n 2 --estimate").expect(0, &[]).stdout;
+        assert!(text.contains("(estimated; the bound is "), "{text}");
+    }
+}
+
+#[test]
+fn a_far_point_has_no_estimate_until_it_is_built_and_a_coarse_job_has_none_at_all() {
+    for limits in [json!({}), json!({"min_coefficient": null, "max_weight": 5, "error_terms": 1})] {
+        let (scratch, far) = (ring(&limits), json!([0.45, 0.3]));
+        scratch.vary("job.json", "job.json", json!({"parameters": [0.05, 0.05], "estimate": true}));
+        let found = replies(&scratch, "solve job.json -n 2", &[far.clone(), json!({"build": far}), far]);
+        assert!(found[0]["verdict"] == "strayed" && found[0]["value_estimated_error"].is_null(), "{found:?}");
+        assert!(found[2]["verdict"] == "estimated" && found[2]["value_estimated_error"].is_f64(), "{found:?}");
+    }
+    for fields in kinds() {
+        let scratch = ring(&fields);
+        scratch.vary("job.json", "job.json", json!({"min_coefficient": 0.5, "evaluate_at": []}));
+        let run = scratch.run("solve job.json -n 2 --estimate").expect(0, &["has not converged"]);
+        assert!(run.stdout.contains("(not converged)") && !run.stderr.contains("unknown"), "{}", run.stdout);
+    }
+    ring(&json!({"errors": false})).run("solve job.json -n 1 --estimate").expect(2, &["needs the errors"]);
+}
+
+#[test]
+fn a_ladder_ends_at_its_tolerance_and_its_folder_keeps_each_rungs_estimate() {
+    for fields in kinds() {
+        let scratch = ring(&fields);
+        scratch.vary("job.json", "job.json", json!({"min_coefficient": 1e-9}));
+        let found = scratch.json("solve job.json -n 2 --fit --tolerance 1e-3 --dir state");
+        let (last, earlier) = found["ladder"].as_array().unwrap().split_last().unwrap();
+        let is_within = |rung: &Value| rung["value_estimated_error"].as_f64().is_some_and(|error| error <= 1e-3);
+        assert!(found["limited_by"] == "tolerance" && is_within(last) && !earlier.iter().any(is_within), "{found}");
+        assert!(earlier[0]["kept"].is_f64() && is_within(&found["evaluations"][0]), "{found}");
+        let again = scratch.json("solve job.json -n 2 --fit --tolerance 1e-3 --dir state");
+        assert_eq!((&again["ladder"], &again["evaluations"]), (&found["ladder"], &found["evaluations"]));
+    }
+}

@@ -90,3 +90,31 @@ fn points_that_wait_share_passes_and_keep_their_bits() {
     let for_errors = rounds("ising-ring.json", &answers, 3) - three - for_baseline;
     assert_eq!(rounds("ising-ring.json", &answers, 15), two + for_baseline + 5 * for_errors);
 }
+
+/// The kills fall within the builds, and new ranks start with the job's own gates.
+#[test]
+fn a_build_with_other_gates_has_the_bits_of_a_job_with_those_through_kills() {
+    let scratch = Scratch::new();
+    let whole = scratch.read_json("ising-ring.json");
+    let (gates, point) = (whole["gates"].as_array().unwrap(), &whole["parameters"]);
+    scratch.vary("ising-ring.json", "whole.json", json!({"takes_gates": true, "evaluate_at": []}));
+    scratch.vary("whole.json", "job.json", json!({"gates": gates[..5]}));
+    let lines = [json!({"build": point, "gates": gates}), point.clone(), json!({"build": point}), point.clone()];
+    scratch.write("lines", lines.map(|line| format!("{line}\n")).concat());
+    let first = |job: &str| scratch.json(&format!("solve {job} -n 3"))["evaluations"][0].clone();
+    let (wanted, command) =
+        ([first("whole.json"), first("job.json")], "solve job.json -n 3 --points lines --commit-every 1 --json");
+    let check = |output: String, restarts: u64| {
+        let replies = Vec::from_iter(output.lines().map(|line| line.parse::<Value>().unwrap()));
+        assert_eq!(([&replies[2], &replies[4]], &replies[5]["restarts"]), (wanted.each_ref(), &json!(restarts)));
+        replies[5]["rounds"].as_u64().unwrap()
+    };
+    let rounds = check(scratch.run(command).expect(0, &[]).stdout, 0);
+    for fifths in 1..4 {
+        let mut run = scratch.start_on_leash(command);
+        run.hold_after_commit(rounds * fifths / 5).signal(rustix::process::Signal::KILL);
+        check(run.finish().expect(0, &[]).stdout, 1);
+    }
+    let refused = scratch.run("solve ising-ring.json -n 1 --points lines").stdout;
+    assert!(refused.lines().nth(1).unwrap().contains("takes_gates"), "{refused}");
+}

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Distance, Propagation};
 use crate::build::{Build, Setting};
-use crate::errors::{MOST_LEFT_OUT, finite};
+use crate::errors::{MOST_LEFT_OUT, NOT_CONVERGED, finite};
 use crate::{Accuracy, Algebra, Circuit, Norms, Propagator};
 
 /// How far a [`Propagation`] may be from that of the untruncated circuit. All numbers are finite.
@@ -207,13 +207,18 @@ impl<A: Algebra> Propagator<A> {
             self.warn_of_earlier_rules(world)?;
         }
         let errors = found.errors.as_ref();
-        let is_unknown = self.estimator.warns && errors.is_some_and(|errors| errors.accuracy == Accuracy::Unknown);
-        if !is_unknown || self.is_built() || std::mem::replace(&mut self.state.afresh.has_warned, true) {
+        let is_unknown = errors.is_some_and(|errors| errors.accuracy == Accuracy::Unknown);
+        let is_doubted = self.estimator.warns && found.estimate.map_or(is_unknown, |estimate| estimate.error.is_none());
+        if !is_doubted || self.is_built() || std::mem::replace(&mut self.state.afresh.has_warned, true) {
             return Ok(());
+        }
+        if found.estimate.is_some() {
+            return engine::notify(world, NOT_CONVERGED);
         }
         engine::notify(
             world,
-            "warning: the accuracy is unknown, since a propagation has dropped too much or was stored without errors",
+            "warning: the accuracy is unknown, since a propagation has dropped too much or was stored without errors; \
+             --estimate gives a new job a likely error",
         )
     }
 }

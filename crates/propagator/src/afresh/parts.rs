@@ -110,6 +110,7 @@ impl<A: Algebra> Propagator<A> {
             let (position, build) = run.as_mut().expect("it was checked");
             rename.map_or(Ok(()), |rename| build.rename(rename))?;
             build.count_gates_anew();
+            build.stop_draws();
             *position =
                 Position { request: PART, circuit: name, passed: None, seconds: 0.0, ..std::mem::take(position) };
         }

@@ -55,8 +55,15 @@ impl Remembered {
         self.index.extend(&[[digest, self.bytes.len()]])?;
         self.next = self.index.len().into();
         self.bytes.extend(
-            &postcard::to_stdvec(&(found, &found.errors, found.earlier_rules, &found.readings, found.capping))
-                .expect("plain numbers serialise"),
+            &postcard::to_stdvec(&(
+                found,
+                &found.errors,
+                found.earlier_rules,
+                &found.readings,
+                found.capping,
+                found.estimate,
+            ))
+            .expect("plain numbers serialise"),
         )
     }
 
@@ -114,8 +121,9 @@ impl Remembered {
             let bare = ((None, self.heritage.has_earlier_rules), &[][..]);
             let ((errors, earlier_rules), rest) = postcard::take_from_bytes(rest).unwrap_or(bare);
             let (readings, rest) = postcard::take_from_bytes(rest).unwrap_or_default();
-            let capping = postcard::from_bytes(rest).unwrap_or_default();
-            Propagation { errors, earlier_rules, readings, capping, ..found }
+            let (capping, rest) = postcard::take_from_bytes(rest).unwrap_or_default();
+            let estimate = postcard::from_bytes(rest).unwrap_or_default();
+            Propagation { errors, earlier_rules, readings, capping, estimate, ..found }
         };
         Ok(postcard::take_from_bytes(&self.bytes.read(world, entries[0][1]..end)?).ok().map(complete))
     }

@@ -13,6 +13,7 @@ use hashferry_packed::key;
 
 use super::arrivals::Arrival;
 use super::cap::new_terms;
+use super::draws::Draws;
 use super::fingerprint::{Fingerprint, MASK};
 use super::first_order::FirstOrder;
 use super::gates::Gates;
@@ -124,7 +125,10 @@ impl Block {
         }
         load(self, terms, arrivals, gates, mapper)?;
         self.index.make_room(room.expected_terms.min(room.most_terms).saturating_sub(arrivals.len()))?;
-        pass_gates(self, terms, gates, algebra, room)
+        let earlier = gates.draws.map(|draws| (draws, draws.lock().sample.clone()));
+        let fits = pass_gates(self, terms, gates, algebra, room)?;
+        earlier.filter(|_| !fits).into_iter().for_each(|(draws, sample)| draws.lock().sample = sample);
+        Ok(fits)
     }
 
     pub fn terms(&self) -> usize {
@@ -249,7 +253,13 @@ impl Block {
 
     /// Finds or makes the partner of each asker, and keeps each pair once.
     #[inline(always)]
-    fn find_partners(&mut self, gate: usize, terms: &Terms, gates: &Gates<'_>) -> Result<()> {
+    fn find_partners(
+        &mut self,
+        gate: usize,
+        terms: &Terms,
+        gates: &Gates<'_>,
+        algebra: &mut dyn Algebra,
+    ) -> Result<()> {
         self.partners.set_len(self.askers.len())?;
         self.joining.set_len(self.askers.len())?;
         let joined = self.index.find_partners(Search {
@@ -262,7 +272,7 @@ impl Block {
         self.joining.truncate(joined);
         if joined > 0 {
             self.activate(gate, gates)?;
-            self.wake(gate, terms, gates)?;
+            self.wake(gate, terms, gates, algebra)?;
         }
         let (masks, askers, mut count) = (&mut self.masks[..], &mut self.askers[..], 0);
         let partners = &mut self.partners[..askers.len()];
@@ -302,7 +312,7 @@ impl Block {
 
     /// Of those, lists the ones that were made, and gives the sleepers their numbers.
     #[inline(always)]
-    fn wake(&mut self, gate: usize, terms: &Terms, gates: &Gates<'_>) -> Result<()> {
+    fn wake(&mut self, gate: usize, terms: &Terms, gates: &Gates<'_>, algebra: &mut dyn Algebra) -> Result<()> {
         let (values, woken, joining) = (&mut self.values[..], &mut self.woken[..], &mut self.joining[..]);
         let (first, made_before, mut count) = (values.len() - joining.len(), self.made.len(), 0);
         let made = self.made.extend_by(joining.len())?;
@@ -315,6 +325,7 @@ impl Block {
         let (bytes, masks, cosines) =
             (&terms.sheets.bytes[..], &self.sleeping_masks[..woken.len()], gates.cosines.lookup());
         let (arrivals, threshold, mut lost) = (&self.arrivals[..woken.len()], gates.threshold, Losses::default());
+        let mut drawing = gates.draws.map(Draws::lock);
         for &[term, sleeper] in &joining[..count] {
             let (place, due) = (arrivals[sleeper as usize].place(), masks[sleeper as usize] & before(gate));
             let (value, [factor]) = (row::value(bytes, place), cosines(due));
@@ -324,7 +335,12 @@ impl Block {
                 false => loss(value, value * factor, threshold.per_unit),
             };
             if threshold.counts_leaks {
-                lost.leaks += value.abs() * threshold.per_unit * gates.leak_shares.of(due);
+                let leak = value.abs() * threshold.per_unit * gates.leak_shares.of(due);
+                lost.leaks += leak;
+                if let Some(drawing) = &mut drawing {
+                    let key = &self.keys[term as usize * self.words..][..self.words];
+                    drawing.of_sleeper(gates.rotations, (key, value), (due, leak), algebra)?;
+                }
             }
             if gates.has_first_orders {
                 self.first_orders[term as usize] = row::first_order(bytes, place, terms.form()).times(factor);
@@ -502,6 +518,9 @@ vectorized! {
         loop {
             let later = block.acting & last.map_or(!0, after);
             let next = (later != 0).then(|| later.trailing_zeros() as usize);
+            if let (Some(draws), Some(gate)) = (gates.draws, last) {
+                draws.lock().among_active((gates.rotations, gate), (&block.keys, &block.values, &block.masks), algebra)?;
+            }
             block.scan(std::mem::replace(&mut last, next), next, gates)?;
             let Some(gate) = next else { return Ok(true) };
             let askers = block.all_askers.len();
@@ -516,7 +535,7 @@ vectorized! {
                 if !keeps_all && !block.askers.is_empty() {
                     block.consult(gates.shift(gate), gates.rotations.window.block(gate), algebra)?;
                 }
-                block.find_partners(gate, terms, gates)?;
+                block.find_partners(gate, terms, gates, algebra)?;
                 if block.terms() > room.most_terms || block.pair_count > room.most_pairs {
                     return Ok(false);
                 }

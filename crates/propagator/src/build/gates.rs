@@ -4,6 +4,7 @@ use hashferry_core::Result;
 use hashferry_packed::by_byte::Cosines;
 use hashferry_packed::key::{Images, KeyMaps};
 
+use super::draws::Draws;
 use super::leaks::LeakShares;
 use super::lens::Lens;
 use super::rotations::{Rotations, Sines};
@@ -26,6 +27,7 @@ pub struct Gates<'a> {
     /// Only if the threshold counts leaks.
     pub leak_shares: &'a LeakShares,
     pub square_shares: &'a LeakShares,
+    pub draws: Option<&'a Draws>,
     pub threshold: Threshold,
     pub has_first_orders: bool,
     /// From a key to its mask and its fingerprint.
@@ -60,6 +62,7 @@ impl<'a> Gates<'a> {
             cosines: &lens.cosines,
             leak_shares: &lens.leak_shares,
             square_shares: &lens.square_shares,
+            draws: lens.draws.as_deref(),
             threshold: lens.threshold,
             has_first_orders: terms.has_first_orders(),
             words,

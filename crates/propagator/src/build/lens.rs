@@ -7,6 +7,7 @@ use hashferry_packed::folded::Keys;
 use hashferry_packed::key::KeyMaps;
 
 use super::classes::{COSET, Classes, LAST_MASK, MASK, mark};
+use super::draws::Draws;
 use super::first_order::FirstOrder;
 use super::leaks::LeakShares;
 use super::listed::Batch;
@@ -17,6 +18,7 @@ use super::rotations::{Rotations, Sines};
 use super::row::{self, Form};
 use super::terms::Terms;
 use super::threshold::Threshold;
+use crate::Algebra;
 use crate::limits::BATCH;
 
 pub struct Lens {
@@ -30,6 +32,8 @@ pub struct Lens {
     pub leak_shares: LeakShares,
     /// Likewise, if it counts squares and the stage has channels.
     pub square_shares: LeakShares,
+    /// If the leaks are sampled too.
+    pub draws: Option<Box<Draws>>,
     pub next: Rotations,
     /// The [growth](Rotations::growth) of the last stage and of the next.
     pub growths: [f64; 2],
@@ -117,6 +121,7 @@ impl Lens {
             cosines: Cosines::new(budget)?,
             leak_shares: LeakShares::new(budget),
             square_shares: LeakShares::new(budget),
+            draws: None,
             next: Rotations::default(),
             growths: [1.0; 2],
             threshold: Threshold::new(None),
@@ -216,7 +221,15 @@ impl Lens {
         losses
     }
 
-    /// Applies them to the batch's numbers. The rows stay as they are.
+    /// Follows [`losses`](Self::losses).
+    #[inline(always)]
+    pub fn draw(&self, terms: &Terms, batch: &Batch<'_>, seen: &Seen, algebra: &mut dyn Algebra) -> Result<()> {
+        let Some(draws) = &self.draws else { return Ok(()) };
+        let due = (&seen.images.0[LAST_MASK][..], &seen.lost[..batch.values.len()]);
+        draws.lock().among_rows(terms, (batch.places, batch.values), due, algebra)
+    }
+
+    /// Applies the cosines to the batch's numbers. The rows stay as they are.
     #[inline(always)]
     pub fn scale(&self, batch: &mut Batch<'_>, seen: &Seen) {
         let threshold = self.threshold;

@@ -103,6 +103,7 @@ impl Build {
             return Ok(OwnTerms(&self.terms));
         }
         let setting = self.complete(setting);
+        self.aim_draws(setting, algebra)?;
         let last = self.owed(setting)?;
         let (lens, sweep) = (&mut self.scratch.lens, &mut self.scratch.exchange.sweep);
         lens.move_to(&last, Rotations::default(), Reach::FULL, 0, setting.threshold)?;

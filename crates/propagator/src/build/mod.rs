@@ -29,6 +29,7 @@ mod buckets;
 mod cap;
 mod classes;
 mod dealing;
+mod draws;
 mod ending;
 mod exchange;
 mod filing;
@@ -76,6 +77,7 @@ use serde::{Deserialize, Serialize};
 
 use self::asking::Backoff;
 use self::cap::Cap;
+pub use self::draws::{AUDITED, Sample};
 use self::fingerprint::Width;
 use self::homes::Lodging;
 pub use self::live::{Cosines, OwnTerms, Standing};
@@ -209,7 +211,7 @@ impl Build {
     /// Adds what only the build knows.
     fn complete<'a>(&self, mut setting: Setting<'a>) -> Setting<'a> {
         setting.threshold.has_heavy_term = self.has_heavy_term;
-        setting.threshold.counts_leaks = self.counts_leaks;
+        setting.threshold.counts_leaks = self.counts_leaks || self.scratch.lens.draws.is_some();
         self.cap.iter().for_each(|cap| setting.threshold.raise_to(cap.cut_off));
         setting
     }

@@ -3,6 +3,7 @@
 use hashferry_core::{Result, Save, World};
 
 use super::Build;
+use super::draws::Draws;
 use super::losses::Losses;
 use super::mail::Mail;
 use super::terms::Terms;
@@ -15,6 +16,7 @@ pub const LEAKS: &str = "leaks";
 pub const BACKOFF: &str = "stages without a filter";
 pub const CAP: &str = "cap on terms";
 pub const HOMES_SIZE: &str = "ranks that the homes are for";
+const DRAWS: &str = "draws";
 
 impl Build {
     /// A commit has this region if it was cut in a build.
@@ -29,7 +31,7 @@ impl Build {
         let leaks: Option<f64> = world.saved().optional_value(LEAKS)?;
         let (losses, counts_leaks) = (Losses { squares, leaks: leaks.unwrap_or_default() }, leaks.is_some());
         let backoff = world.saved().optional_value(BACKOFF)?.unwrap_or_default();
-        Ok(Some(Self {
+        let mut build = Self {
             backoff,
             cap: world.saved().optional_value(CAP)?,
             homes_size: world.saved().optional_value(HOMES_SIZE)?,
@@ -37,7 +39,10 @@ impl Build {
             losses,
             counts_leaks,
             ..Self::new(world, position, terms, mail, record)?
-        }))
+        };
+        let sample = world.saved().optional_value(DRAWS)?;
+        build.scratch.lens.draws = sample.map(|sample| Draws::new(world, words, sample)).transpose()?;
+        Ok(Some(build))
     }
 
     pub fn save<'a>(&'a self, save: &mut Save<'a>) {
@@ -45,6 +50,9 @@ impl Build {
         self.mail.save(save.value(SQUARES, &self.losses.squares));
         if self.counts_leaks {
             save.value(LEAKS, &self.losses.leaks);
+        }
+        if let Some(drawing) = self.drawing() {
+            save.value(DRAWS, &drawing.sample);
         }
         if let Some(cap) = &self.cap {
             save.value(CAP, cap);

@@ -28,6 +28,7 @@ impl Build {
         let setting = self.complete(Setting { end, ..setting });
         let (first, stages, words) = (self.gates_done(), self.stages(), self.terms.words);
         self.draw_fingerprints(world, setting)?;
+        self.aim_draws(setting, algebra)?;
         if !(std::mem::take(&mut self.scratch.has_looked_ahead) && self.scratch.lens.is_within(self.position.reach)) {
             let (last, next) = (self.owed(setting)?, setting.rotations_from(first)?);
             self.scratch.lens.move_to(&last, next, self.position.reach, stages, setting.threshold)?;
@@ -70,6 +71,7 @@ impl Build {
         if let Some(cap) = &self.cap {
             self.scratch.work.additions = cap.begin_stage(world, extent.gates, words);
         }
+        self.drawing().iter_mut().for_each(|drawing| drawing.begin_blocks());
         let largest_block = self.record.largest_block;
         let (own, losses) = self.run_blocks(world, setting, bounds, algebra)?;
         if bounds.is_one_class {
@@ -211,6 +213,7 @@ impl Build {
 
     /// Takes back all that a stage's blocks have done.
     fn undo(&mut self) -> Result<()> {
+        self.drawing().iter_mut().for_each(|drawing| drawing.undo_blocks());
         self.terms.drop_made();
         self.mail.unsent.clear();
         self.record.give_up_stage();

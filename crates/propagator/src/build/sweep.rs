@@ -269,6 +269,7 @@ vectorized! {
                 asking.fetch(&seen.classes[..len], &mut places);
             }
             *losses += rules.lens.losses(&batch, seen);
+            rules.lens.draw(terms, &batch, seen, rules.algebra)?;
             rules.lens.scale(&mut batch, seen);
 
             let [mut is_small, mut is_called] = [[false; BATCH]; 2];

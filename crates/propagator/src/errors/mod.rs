@@ -33,6 +33,8 @@ use super::{Algebra, Propagator};
 /// A build or a propagation that keeps less of the squared norm has an unknown accuracy.
 pub const LEAST_KEPT: f64 = 0.75;
 
+pub const NOT_CONVERGED: &str = "warning: the value has not converged, so its error has no estimate; truncate less";
+
 /// How far an [`Evaluation`](super::Evaluation) may be from that of the untruncated circuit. All numbers are finite.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Errors {
@@ -117,6 +119,9 @@ pub struct Estimator {
     /// Of the circuit of the bounds, once a probe has needed them.
     directions: Option<Directions>,
     pub warns: bool,
+    pub estimates_propagations: bool,
+    pub estimates_builds: bool,
+    pub tolerance: Option<f64>,
     /// That of the build with this digest.
     sight: Option<(u64, Sight)>,
     /// The last builds that were warned of: for an unknown accuracy, for a point that strayed by its errors, and by its growth.
@@ -135,11 +140,21 @@ impl Estimator {
     }
 
     pub fn new() -> Self {
-        let mode = ErrorMode::On;
-        Self { mode, terms: None, bounds: None, directions: None, warns: true, sight: None, told: [None; 3] }
+        Self {
+            mode: ErrorMode::On,
+            terms: None,
+            bounds: None,
+            directions: None,
+            warns: true,
+            estimates_propagations: false,
+            estimates_builds: false,
+            tolerance: None,
+            sight: None,
+            told: [None; 3],
+        }
     }
 
-    fn bounds(&self) -> &Bounds {
+    pub fn bounds(&self) -> &Bounds {
         self.bounds.as_ref().expect("they are updated before each evaluation")
     }
 }
@@ -190,7 +205,12 @@ impl<A: Algebra> Propagator<A> {
         if self.estimator.told[kind].replace(build) == Some(build) {
             return Ok(());
         }
+        let estimate = if is_stale(growth) { None } else { self.estimate_of_build(world)? };
+        if estimate.is_some_and(|estimate| estimate.error.is_some()) {
+            return Ok(());
+        }
         engine::notify(world, &match kept {
+            _ if estimate.is_some() => NOT_CONVERGED.to_owned(),
             _ if is_stale(growth) => format!(
                 "warning: a point has left what the build can answer, since its growth is over {MOST_GROWTH}; build there"
             ),
@@ -203,7 +223,8 @@ impl<A: Algebra> Propagator<A> {
                  truncate less",
                 (100.0 * kept) as u32
             ),
-            _ => "warning: an evaluation's accuracy is unknown; a larger error_terms may find it for new points".into(),
+            _ => "warning: an evaluation's accuracy is unknown; --estimate gives a new job a likely error, and a larger \
+                  error_terms may find a bound for new points".into(),
         })
     }
 }

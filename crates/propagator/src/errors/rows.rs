@@ -157,7 +157,13 @@ impl Evaluations {
     }
 
     /// Shows every rank those of the gradient, or those of the terms' values, in pieces.
-    fn slope_errors(&self, world: &mut World, point: usize, places: Range<u64>, visit: Visit<'_>) -> Result<()> {
+    pub(crate) fn slope_errors(
+        &self,
+        world: &mut World,
+        point: usize,
+        places: Range<u64>,
+        visit: Visit<'_>,
+    ) -> Result<()> {
         let (is_stored, first) = (self.errors.stored_head(world, point)?.is_some(), self.errors.place(point, HEAD));
         for some in pieces(places) {
             let errors = match self.errors.bounds(point) {

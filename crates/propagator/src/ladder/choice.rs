@@ -31,10 +31,26 @@ const TELLING_TERMS: u64 = 1000;
 const FLAT_POWER: f64 = 0.05;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
+#[serde(from = "Stored", into = "Stored")]
 pub struct Finished {
     pub rung: Rung,
     /// The shares of their memory and of their disk that the fullest ranks have used.
     pub shares: [f64; 2],
+}
+
+/// The rest of a rung has a region of its own, since earlier releases lacked it.
+type Stored = (f64, u64, f64, Option<f64>, f64, [f64; 2]);
+
+impl From<Finished> for Stored {
+    fn from(Finished { rung, shares }: Finished) -> Self {
+        (rung.min_coefficient, rung.terms, rung.value, rung.value_error, rung.seconds, shares)
+    }
+}
+
+impl From<Stored> for Finished {
+    fn from((min_coefficient, terms, value, value_error, seconds, shares): Stored) -> Self {
+        Self { rung: Rung { min_coefficient, terms, value, value_error, seconds, ..Rung::default() }, shares }
+    }
 }
 
 /// What is known so far. Each finished rung is finer than those before.
@@ -51,6 +67,8 @@ pub struct Climb {
     /// The cut-off from which a build makes no pair, if a gate's scale puts that above the largest coefficient.
     #[serde(skip)]
     pub coarsest: f64,
+    #[serde(skip)]
+    pub tolerance: Option<f64>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -80,6 +98,10 @@ impl Climb {
                 Next::Try(finest.max(rounded(first)))
             };
         };
+        let error = last.rung.estimate.and_then(|estimate| estimate.error);
+        if error.zip(self.tolerance).is_some_and(|(error, tolerance)| error <= tolerance) {
+            return Next::End(LadderBound::Tolerance);
+        }
         if let Some(cut_off) = self.trying.filter(|&cut_off| Some(cut_off) > self.too_fine) {
             return Next::Try(cut_off);
         }

@@ -15,9 +15,10 @@ use serde::{Deserialize, Serialize};
 use self::choice::{Climb, Finished, Next};
 use self::measure::Measure;
 use crate::state::common_value;
-use crate::{Algebra, Propagator, size};
+use crate::{Algebra, Estimate, Propagator, size};
 
 const REGION: &str = "ladder of cut-offs";
+const ESTIMATES: &str = "estimates of the rungs";
 
 /// A share of a machine's free memory differs between launches by less than this factor.
 const ROOM_NOISE: f64 = 1.1;
@@ -64,6 +65,10 @@ pub struct Rung {
     pub value_error: Option<f64>,
     /// The time that it took.
     pub seconds: f64,
+    /// The share of the observable's squared norm that it has kept, unless errors are off.
+    pub kept: Option<f64>,
+    /// That of its value, if there is one.
+    pub estimate: Option<Estimate>,
 }
 
 /// Why a ladder has no finer rung.
@@ -78,6 +83,8 @@ pub enum LadderBound {
     Disk,
     /// Another would take too long.
     Time,
+    /// The last rung's estimate is within the [tolerance](Propagator::set_tolerance).
+    Tolerance,
 }
 
 /// The outcome of [`Propagator::fit`].
@@ -115,13 +122,19 @@ impl Climbing {
             // So much room would give today's ranks the old ones' shares.
             climbing.room_bytes = climbing.room_bytes.saturating_mul(old_size.into()) / u64::from(world.size());
         }
-        let Some(climbing) = climbing else { return Ok(None) };
+        let Some(mut climbing) = climbing else { return Ok(None) };
+        let estimates: Vec<_> = common_value(world, ESTIMATES)?.unwrap_or_default();
+        for (Finished { rung, .. }, stored) in climbing.climb.finished.iter_mut().zip(estimates) {
+            (rung.kept, rung.estimate) = stored;
+        }
         let (is_unmeasured, measure) = (!Measure::is_saved(world)?, Measure::restore(world)?);
         Self { is_unmeasured, measure, ..climbing }.without_cramped_rungs(world).map(Some)
     }
 
     pub fn save(&self, save: &mut Save<'_>, budget: &Budget) {
-        self.measure.save(save.value(REGION, self), budget);
+        let estimates =
+            Vec::from_iter(self.climb.finished.iter().map(|Finished { rung, .. }| (rung.kept, rung.estimate)));
+        self.measure.save(save.value(REGION, self).value(ESTIMATES, &estimates), budget);
     }
 
     /// Gives up a rung whose next cut might not fit on the disk, if there is an earlier one.
@@ -176,6 +189,7 @@ impl<A: Algebra> Propagator<A> {
             self.state.progress.summary = None;
         }
         self.climbing().climb.coarsest = coarsest;
+        self.climbing().climb.tolerance = self.estimator.tolerance;
         self.climbing().measure.note_base(base_bytes);
         let goes_on = |climb: &Climb| !matches!(climb.next(unit, finest, seconds), Next::End(_));
         // Under a limit in time, no answer is that of an undisturbed ladder.
@@ -221,6 +235,11 @@ impl<A: Algebra> Propagator<A> {
         Ok(Ladder { rungs, bound })
     }
 
+    /// Has a [ladder](Self::fit) end at the first rung whose estimate is no larger. All ranks must do the same.
+    pub fn set_tolerance(&mut self, tolerance: Option<f64>) {
+        self.estimator.tolerance = tolerance;
+    }
+
     /// For a rung's work: says how long the job's other points would take at this cut-off.
     #[doc(hidden)]
     pub fn expect_to_finish_in(&mut self, seconds: f64) {
@@ -254,8 +273,8 @@ impl<A: Algebra> Propagator<A> {
             None => *self.climbing() = climbing,
             Some(_) if goes_on(&climbing.climb) => engine::notify(
                 world,
-                "warning: this folder's ladder ended under a smaller budget of memory or time, and keeps its answer; \
-                 another --dir finds a finer cut-off",
+                "warning: this folder's ladder ended under a smaller budget of memory or time, or a wider tolerance, and \
+                 keeps its answer; another --dir finds a finer cut-off",
             )?,
             Some(_) => {}
         }
@@ -375,6 +394,7 @@ impl std::fmt::Display for Rung {
         write!(f, "min_coefficient {:e}: value {:?}", self.min_coefficient, self.value)?;
         // Rounded to the nearest, an error would no longer be a bound.
         self.value_error.iter().try_for_each(|error| write!(f, " ± {error:?}"))?;
+        self.estimate.and_then(|own| own.error).iter().try_for_each(|error| write!(f, " (estimated {error:.1e})"))?;
         write!(f, ", {} terms, {:.2} s", self.terms, self.seconds)
     }
 }

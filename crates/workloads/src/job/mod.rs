@@ -62,6 +62,7 @@ impl Additions {
     fn identity(&self) -> Vec<u8> {
         let named = [
             (!self.preparation.is_empty()).then(|| encoded(&("preparation", &self.preparation))),
+            self.takes_gates.then(|| encoded(&"takes_gates")),
             self.fit.map(|_| encoded(&"fit")),
             self.max_terms.map(|most| encoded(&("max_terms", most))),
             self.slope_floor.map(|floor| encoded(&("slope_floor", floor))),

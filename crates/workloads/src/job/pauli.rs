@@ -78,6 +78,9 @@ pub struct Additions {
     /// For [`Method::Afresh`] alone: the most terms that are held, and no fewer than the observable has.
     #[serde(skip)]
     pub max_terms: Option<NonZero<u64>>,
+    /// A `build` line may replace its gates. So its keys have room for all qubits, and the launcher keeps its observable.
+    #[serde(skip)]
+    pub takes_gates: bool,
 }
 
 /// The terms of a search for the finest cut-off that fits.
@@ -85,6 +88,8 @@ pub struct Additions {
 pub struct Fit {
     /// The time that all rungs may take together. It is no part of the fingerprint.
     pub seconds: Option<f64>,
+    /// The estimated error that is enough. Nor is this.
+    pub tolerance: Option<f64>,
 }
 
 /// What a job says about its errors.
@@ -94,11 +99,13 @@ pub struct ErrorFields {
     pub are_wanted: bool,
     /// The most terms of a probe, in place of the default.
     pub terms: Option<u64>,
+    /// Whether they have estimates too.
+    pub are_estimated: bool,
 }
 
 impl Default for ErrorFields {
     fn default() -> Self {
-        Self { are_wanted: true, terms: None }
+        Self { are_wanted: true, terms: None, are_estimated: false }
     }
 }
 
@@ -163,6 +170,8 @@ pub struct Rebuild {
     pub point: Vec<f64>,
     /// In place of the job's own, for this build.
     pub slope_floor: Option<f64>,
+    /// The job with other gates, if the line has any.
+    pub with_gates: Option<Box<PauliJob>>,
 }
 
 /// How a point is evaluated.

@@ -83,8 +83,19 @@ impl Reader {
     /// Gives a propagation the errors of its pool. The result names no operator.
     pub fn complete(&self, found: Propagation) -> Result<Found> {
         let readings = self.sums.iter().flat_map(|sums| found.readings.iter().map(|own| sums.complete(own))).collect();
-        let Propagation { value, dropped, terms, pairs, values, sums: slopes, errors, earlier_rules, capping, .. } =
-            found;
+        let Propagation {
+            value,
+            dropped,
+            terms,
+            pairs,
+            values,
+            sums: slopes,
+            errors,
+            earlier_rules,
+            capping,
+            estimate,
+            ..
+        } = found;
         let errors = errors.map(|own| self.pool.norms(self.words).map(|norms| Errors::afresh(&own, &slopes, norms)));
         Ok(Found {
             value,
@@ -98,6 +109,7 @@ impl Reader {
             earlier_rules,
             readings,
             capping,
+            estimate,
         })
     }
 

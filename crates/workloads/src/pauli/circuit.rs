@@ -157,6 +157,10 @@ impl Payload {
         propagator.never_retrace();
         propagator.set_errors(self.header.error_mode(true));
         propagator.set_error_terms(self.header.errors.terms);
+        let Header { errors, method, fit, .. } = self.header;
+        propagator.estimate_propagations(errors.are_estimated && method == Method::Afresh);
+        propagator.estimate_builds(errors.are_estimated && method != Method::Afresh);
+        propagator.set_tolerance(fit.and_then(|fit| fit.tolerance));
         propagator.set_max_terms(self.header.max_terms);
         slope_floor.map_or(Ok(()), |floor| propagator.set_slope_floor(floor))?;
         Ok(propagator)

@@ -49,27 +49,32 @@ fn rung(world: &mut World, payload: &Payload, reader: &Reader, propagator: &mut 
             Some(_) => propagator.read_terms(world, |_, _| Ok(Vec::new()))?,
             None => reader.recall(world, propagator, &point)?,
         };
-        let value_error = found.errors.map(|errors| errors.value);
+        let (value_error, kept) =
+            (found.errors.as_ref().map(|errors| errors.value), found.errors.and_then(|errors| errors.kept));
         return Ok(Rung {
             terms: found.terms,
             value: found.value,
             value_error,
             seconds: found.seconds,
+            kept,
+            estimate: found.estimate,
             ..Rung::default()
         });
     }
     propagator.build(world)?;
     // The last evaluation must fit beside the results of all others.
     let _results = world.budget().reserve(Sizer::of_header(&payload.header).recorded_bytes(world.size()))?;
-    propagator.record(world, &[point])?;
+    propagator.record(world, std::slice::from_ref(&point))?;
     let summary = propagator.summary(world)?;
     let (mut all, latest) = (propagator.recorded().gather(), propagator.recorded().len() - 1);
     let (value, errors, replay_seconds) =
         (all.value(world, latest)?, all.errors(world, latest)?, all.seconds(world, latest)?);
     let (value_error, seconds) = (errors.as_ref().map(|errors| errors.value), summary.seconds + replay_seconds);
+    let (kept, estimate) =
+        (errors.as_ref().and_then(|errors| errors.kept), propagator.estimate_of(world, (all.all, latest), &point)?);
     // Points that share a pass take about half as long.
     let point_seconds = replay_seconds / if payload.header.points > 4 { 2.0 } else { 1.0 }
         + errors.map_or(0.0, |errors| errors.seconds);
     propagator.expect_to_finish_in((payload.header.points - 1) as f64 * point_seconds);
-    Ok(Rung { terms: summary.terms, value, value_error, seconds, ..Rung::default() })
+    Ok(Rung { terms: summary.terms, value, value_error, seconds, kept, estimate, ..Rung::default() })
 }

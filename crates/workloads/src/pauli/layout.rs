@@ -30,7 +30,8 @@ impl<'a> Layout<'a> {
     pub fn new(job: &'a PauliJob) -> Self {
         let Absorbed { observable, term_values, gates, pool, blocks } =
             job.absorbed().expect("a job's size was checked");
-        let mut reached = vec![job.additions.max_length.is_some() || job.can_grow(); job.qubits as usize];
+        let needs_all = job.additions.max_length.is_some() || job.can_grow() || job.additions.takes_gates;
+        let mut reached = vec![needs_all; job.qubits as usize];
         let terms = observable.iter().chain(pool.iter().flatten());
         terms.flat_map(|term| &term.pauli).for_each(|factor| reached[factor.qubit as usize] = true);
         let mut gates: Vec<_> = gates.into_iter().enumerate().rev().collect();
@@ -86,7 +87,7 @@ impl<'a> Layout<'a> {
             negative[place / 32] |=
                 u64::from(is_one ^ matches!(basis, Basis::Majoranas { .. })) << (place % 32 * 2 + 1);
         }
-        Strings { basis, negative, all_zeros_ask: self.job.has_loose_rotations_and_blocks() }
+        Strings { basis, negative, all_zeros_ask: self.job.has_loose_rotations_and_blocks(), coarseness: 0 }
     }
 
     /// The bits that decide whether a string anticommutes with the one that has these.

@@ -3,7 +3,7 @@
 use hashferry::{Ladder, MOST_POINTS, Propagator, Result, World};
 
 use super::circuit::Payload;
-use super::results::{Findings, publish};
+use super::results::{Findings, Replays, publish};
 use super::strings::Strings;
 use crate::answer::Answer;
 
@@ -17,11 +17,9 @@ pub fn solve(
     record_all(world, payload, &mut propagator)?;
     let summary = propagator.summary(world)?;
     propagator.commit_results(world)?;
-    publish(
-        world,
-        summary,
-        Findings { points: payload.header.points, evaluations: Some(propagator.recorded()), propagation: None, ladder },
-    )
+    let points = |number| payload.point(number);
+    let evaluations = Some(Replays::new(&propagator, propagator.recorded(), &points));
+    publish(world, summary, Findings { points: payload.header.points, evaluations, propagation: None, ladder })
 }
 
 /// Evaluates each of the job's points, unless that is done.

@@ -6,10 +6,10 @@
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
-use hashferry::{Evaluations, Gathering, Letter, Point, Result, SharedRequests, World};
+use hashferry::{Letter, Point, Result, SharedRequests, World};
 
 use super::Found;
-use super::results::{write_expectation, write_fresh};
+use super::results::{Replays, write_expectation, write_fresh};
 
 /// The places of the variants of [`Outcome`](crate::answer::Outcome).
 const REPLAYED: u32 = 0;
@@ -64,28 +64,26 @@ pub fn next_request(world: &mut World, commit: impl FnMut(&mut World) -> Result<
 }
 
 /// Answers a request for each point of a pass. All ranks must call it, after a commit that covers the pass.
-pub fn answer_all(world: &mut World, first_id: u64, pass: &Evaluations) -> Result<()> {
-    let mut gathering = pass.gather();
-    for (point, id) in (0..pass.len()).zip(first_id..) {
+pub fn answer_all(world: &mut World, first_id: u64, mut pass: Replays<'_>) -> Result<()> {
+    for (point, id) in (0..pass.gathering.all.len()).zip(first_id..) {
         let mut letter = Letter::default();
         letter.write_value(world, &REPLAYED)?;
-        write_expectation(world, &mut letter, &mut gathering, point)?;
-        send(world, letter, id, Some((&mut gathering, point)))?;
+        write_expectation(world, &mut letter, &mut pass, point)?;
+        send(world, letter, id, Some((&mut pass, point)))?;
     }
     Ok(())
 }
 
 /// The same for a propagation, and for the pass that it checks.
-pub fn answer(world: &mut World, id: u64, found: Found, pass: Option<&Evaluations>) -> Result<()> {
+pub fn answer(world: &mut World, id: u64, found: Found, mut pass: Option<Replays<'_>>) -> Result<()> {
     let mut letter = Letter::default();
     letter.write_value(world, &FRESH)?;
-    let mut pass = pass.map(Evaluations::gather);
     write_fresh(world, &mut letter, found, pass.as_mut().map(|pass| (pass, 0)))?;
     send(world, letter, id, pass.as_mut().map(|pass| (pass, 0)))
 }
 
-fn send(world: &mut World, mut letter: Letter, id: u64, replayed: Option<(&mut Gathering<'_>, usize)>) -> Result<()> {
-    let errors = replayed.map_or(Ok(None), |(pass, point)| pass.errors(world, point))?;
+fn send(world: &mut World, mut letter: Letter, id: u64, replayed: Option<(&mut Replays<'_>, usize)>) -> Result<()> {
+    let errors = replayed.map_or(Ok(None), |(pass, point)| pass.gathering.errors(world, point))?;
     letter.write_value(world, &errors.map_or(0.0, |errors| errors.seconds))?;
     letter.answer(world, id)
 }

@@ -31,7 +31,7 @@ pub use self::place::Input;
 pub(super) use self::servant::serve;
 use super::afresh::Reader;
 use super::circuit::Payload;
-use super::results::{Findings, publish};
+use super::results::{Findings, Replays, publish};
 use super::strings::Strings;
 use super::{replayed, sizing};
 use crate::answer::Answer;
@@ -79,9 +79,10 @@ pub(super) fn solve(
         let seconds = found.seconds;
         Ok((reader.complete(found)?, seconds))
     };
+    let points = |number| payload.point(number);
     let findings = Findings {
         points: payload.header.points,
-        evaluations: is_checked.then(|| propagator.recorded()),
+        evaluations: is_checked.then(|| Replays::new(&propagator, propagator.recorded(), &points)),
         propagation: Some((&recall, operator)),
         ladder,
     };

@@ -44,6 +44,9 @@ pub struct Strings {
     /// With no cut-off, whether a string over the limit is there must not depend on whether a sum has cancelled exactly.
     /// So no zero rests if blocks make such strings, and other rotations then tell whether they are there.
     pub all_zeros_ask: bool,
+    /// See [`Algebra::coarsen`]. A step is one factor, or two Majoranas.
+    #[serde(skip)]
+    pub coarseness: u32,
 }
 
 impl Strings {
@@ -51,9 +54,13 @@ impl Strings {
     fn keep_with(&self, more: u32, keys: &[u64], is_kept: &mut [bool]) {
         let words = self.negative.len();
         match self.basis {
-            Basis::Paulis { max_weight: Some(most) } => keep(words, most.saturating_sub(more), keys, is_kept),
+            Basis::Paulis { max_weight: Some(most) } => {
+                keep(words, most.saturating_sub(more + self.coarseness), keys, is_kept)
+            }
             Basis::Paulis { max_weight: None } => is_kept.fill(true),
-            Basis::Majoranas { max_length } => majoranas::keep(words, max_length.saturating_sub(more), keys, is_kept),
+            Basis::Majoranas { max_length } => {
+                majoranas::keep(words, max_length.saturating_sub(more + 2 * self.coarseness), keys, is_kept)
+            }
         }
     }
 
@@ -105,6 +112,14 @@ impl Algebra for Strings {
 
     fn is_bounded(&self) -> bool {
         true
+    }
+
+    fn has_sites(&self) -> bool {
+        true
+    }
+
+    fn coarsen(&mut self, steps: u32) {
+        self.coarseness = steps;
     }
 
     fn worth(&mut self, keys: &[u64], worths: &mut [f64]) -> Result<()> {

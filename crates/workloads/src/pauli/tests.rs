@@ -4,6 +4,7 @@ mod deep_and_narrow;
 mod density_matrix;
 mod drawn;
 mod errors;
+mod estimates;
 mod long_waits;
 mod max_terms;
 mod noise;

@@ -71,6 +71,7 @@ pub fn propagate(
     let slopes = pool.iter().map(|candidate| CarefulSum::of(candidate.iter().map(slope))).collect();
     let count = terms.iter().filter(|term| term.1.abs() > bar).count();
     let fresh = Fresh {
+        estimate: None,
         value: value(&terms),
         dropped,
         values,

@@ -464,6 +464,7 @@ impl<'a> Circuit<'a> {
         }
         let term_value = |term: &Term| term.coefficient * adjoints[self.strings.numbers[&term.pauli[..]]].0;
         Expectation {
+            estimate: None,
             value,
             term_values: self.job.additions.term_values.iter().map(term_value).collect(),
             gradient: gradient.into_iter().map(CarefulSum::total).collect(),

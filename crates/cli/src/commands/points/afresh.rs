@@ -51,7 +51,9 @@ pub struct Grown {
 fn answer(steps: usize, found: Found) -> super::Reply {
     let (
         operator,
-        Found { value, dropped, values, slopes, terms, pairs, errors, readings, earlier_rules, capping, .. },
+        Found {
+            value, dropped, values, slopes, terms, pairs, errors, readings, earlier_rules, capping, estimate, ..
+        },
     ) = (found.operator.map(operator_name), found);
     let evaluation = Evaluation::from(Outcome::Fresh(Fresh {
         value,
@@ -61,6 +63,7 @@ fn answer(steps: usize, found: Found) -> super::Reply {
         errors,
         readings,
         capping,
+        estimate,
         replayed: None,
         earlier_rules,
     }));

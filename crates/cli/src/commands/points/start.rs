@@ -129,7 +129,9 @@ impl Server {
         if job.additions.method != Method::Afresh {
             replies.unannounced = (!self.is_shared).then(|| job.parameters.clone());
             // Points are checked against the gates alone.
-            job.observable = Vec::new();
+            if !job.additions.takes_gates {
+                job.observable = Vec::new();
+            }
         }
         drop(replies);
         if source.path == Path::new("-") {

@@ -37,6 +37,8 @@ pub fn without_errors(answer: &Value) -> Value {
         return all.iter().map(without_errors).collect();
     }
     let mut fields = answer.as_object().unwrap().clone();
-    fields.retain(|name, _| !(name.ends_with("_error") || ["kept", "accuracy", "growth"].contains(&name.as_str())));
+    fields.retain(|name, _| {
+        !(name.ends_with("_error") || ["kept", "accuracy", "growth", "verdict"].contains(&name.as_str()))
+    });
     fields.into()
 }

@@ -136,7 +136,7 @@ impl PauliJob {
         count.whole(0..=u64::MAX).map(Some)
     }
 
-    /// Reads `{"build": [...]}`, with or without a `slope_floor`. It is `None` if the text is no such object.
+    /// Reads `{"build": [...]}`, with or without a `slope_floor` and `gates`. It is `None` if the text is no such object.
     pub fn parse_rebuild(&self, bytes: &[u8]) -> Result<Option<Rebuild>, JobError> {
         let text = text(bytes)?;
         if text.trim_ascii_start().starts_with('{') { pauli::rebuild(self, Node::root(text)?) } else { Ok(None) }

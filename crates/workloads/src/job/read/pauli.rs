@@ -33,12 +33,14 @@ const FIELDS: &[&str] = &[
     "absorb",
     "errors",
     "error_terms",
+    "estimate",
     "overlaps",
     "otocs",
     "states",
     "weights",
     "term_values",
     "max_terms",
+    "takes_gates",
 ];
 
 pub fn job(object: Object<'_>, has_room: fn() -> bool) -> Result<Job, JobError> {
@@ -93,6 +95,13 @@ pub fn job(object: Object<'_>, has_room: fn() -> bool) -> Result<Job, JobError> 
         }
         check_terms(node, &job)?;
     }
+    if let Some(node) = object.optional("takes_gates") {
+        job.additions.takes_gates = node.flag()?;
+        let (most, is_afresh) = (limits::GROWING_QUBITS, job.additions.method == Method::Afresh);
+        if job.additions.takes_gates && (is_afresh || u64::from(qubits) > most) {
+            return Err(node.error(format!("only a job with a gradient and at most {most} qubits takes this field")));
+        }
+    }
     Ok(Job::Pauli(job))
 }
 
@@ -129,7 +138,13 @@ fn error_fields(object: &Object<'_>, method: Method) -> Result<ErrorFields, JobE
         Method::Afresh => Err(node.error("a job with \"gradient\": false makes no probe for its errors; leave it out")),
         _ => node.whole(1..=limits::TERMS),
     });
-    Ok(ErrorFields { are_wanted, terms: terms.transpose()? })
+    let are_estimated = object.optional("estimate").map(|node| match node.flag()? {
+        true if !are_wanted => {
+            Err(node.error("an estimate needs the errors, so the job cannot have \"errors\": false"))
+        }
+        flag => Ok(flag),
+    });
+    Ok(ErrorFields { are_wanted, terms: terms.transpose()?, are_estimated: are_estimated.unwrap_or(Ok(false))? })
 }
 
 /// `{"evaluate": [...], "errors": false}`.
@@ -143,13 +158,28 @@ pub fn query(job: &PauliJob, root: Node<'_>) -> Result<Query, JobError> {
     }
 }
 
+/// `job` is the one of the file, whatever gates earlier lines have had.
 pub fn rebuild(job: &PauliJob, root: Node<'_>) -> Result<Option<Rebuild>, JobError> {
     let object = root.object()?;
     let Some(list) = object.optional("build") else { return Ok(None) };
-    let point = point(list, &largest_scales(&job.gates, job.parameters.len()))?;
-    let floor = object.only(&["build", "slope_floor"])?.optional("slope_floor");
-    let slope_floor = floor.map(|node| slope_floor(node, job.additions.method)).transpose()?.flatten();
-    Ok(Some(Rebuild { point, slope_floor }))
+    let object = object.only(&["build", "slope_floor", "gates", "absorb"])?;
+    let with_gates =
+        object.optional("gates").map(|gates| with_gates(job, gates, object.optional("absorb"))).transpose()?;
+    let point = point(list, &largest_scales(&with_gates.as_ref().unwrap_or(job).gates, job.parameters.len()))?;
+    let floor = object.optional("slope_floor").map(|node| slope_floor(node, job.additions.method));
+    Ok(Some(Rebuild { point, slope_floor: floor.transpose()?.flatten(), with_gates: with_gates.map(Box::new) }))
+}
+
+fn with_gates(job: &PauliJob, list: Node<'_>, absorbs: Option<Node<'_>>) -> Result<PauliJob, JobError> {
+    if !job.additions.takes_gates {
+        return Err(list.error("only a job with \"takes_gates\": true can be built with other gates"));
+    }
+    let (gates, cliffords, blocks) = gates(list, &mut Strings::new(job.qubits), job.parameters.len())?;
+    let additions = Additions { cliffords, blocks: blocks.for_job(job), ..job.additions.clone() };
+    let (observable, parameters) = (job.observable.clone(), job.parameters.clone());
+    let mut other = PauliJob { observable, gates, parameters, evaluate_at: Vec::new(), additions, ..*job };
+    absorbs.map_or(Ok(()), |node| absorb(node, &mut other))?;
+    check_size(list, &other).map(|()| other)
 }
 
 /// A floor of 0 asks for nothing, so every job takes it.

@@ -2,11 +2,13 @@
 
 use zerocopy::{FromBytes, Immutable, IntoBytes, TryFromBytes};
 
-use crate::job::{Query, Rebuild};
+use crate::job::{JobError, PauliJob, Query, Rebuild};
+use crate::pauli::layout::Layout;
 use crate::pauli::requests::Request;
 
 /// What a request asks for. It is the byte after the point. The [`BuildName`] follows, and unless that is the job's
-/// own, the build's slope floor and its point. A floor of NaN stands for the job's own.
+/// own, the build's slope floor and its point. A floor of NaN stands for the job's own. A build with other gates
+/// goes on with a byte for `all_zeros_ask`, and its circuit.
 #[derive(Clone, Copy, PartialEq, TryFromBytes, IntoBytes, Immutable)]
 #[repr(u8)]
 pub enum Wish {
@@ -68,26 +70,28 @@ impl Rejection {
 /// Makes the requests for one build. The default is for the job's own, and for its only client.
 pub struct Asker {
     name: BuildName,
-    /// The floor and the point.
+    /// The floor, the point, and any other gates.
     build: Vec<u8>,
+    /// The job with those.
+    with_gates: Option<Box<PauliJob>>,
 }
 
 impl Default for Asker {
     fn default() -> Self {
-        Self { name: BuildName { generation: BuildName::UNRIVALLED, digest: 0 }, build: Vec::new() }
+        Self { name: BuildName { generation: BuildName::UNRIVALLED, digest: 0 }, build: Vec::new(), with_gates: None }
     }
 }
 
 impl Asker {
     /// The request whose answer is for [`sharing`](Self::sharing).
     pub fn which_is_latest() -> Vec<u8> {
-        Self { name: BuildName::default(), build: Vec::new() }.request(&[], Wish::Latest)
+        Self { name: BuildName::default(), ..Self::default() }.request(&[], Wish::Latest)
     }
 
     /// For one of several clients, and the job's latest build. Beside it come that one's terms and pairs.
     pub fn sharing(answer: &[u8]) -> Option<(Self, [u64; 2])> {
         let (Latest { name, counts }, build) = Latest::read_from_prefix(answer).ok()?;
-        Some((Self { name, build: build.to_vec() }, counts))
+        Some((Self { name, build: build.to_vec(), with_gates: None }, counts))
     }
 
     /// Where its build was made, unless that is the job's own.
@@ -103,12 +107,27 @@ impl Asker {
 
     /// The asker for a build that replaces this one's, and the request for it. That is answered by the build's terms and
     /// pairs, as two `u64` in postcard.
-    pub fn rebuild(&self, Rebuild { point, slope_floor }: &Rebuild) -> (Self, Vec<u8>) {
-        let build = [slope_floor.unwrap_or(f64::NAN).as_bytes(), point.as_bytes()].concat();
+    pub fn rebuild(&self, rebuild: Rebuild) -> Result<(Self, Vec<u8>), JobError> {
+        let Rebuild { point, slope_floor, with_gates } = rebuild;
+        let mut build = [slope_floor.unwrap_or(f64::NAN).as_bytes(), point.as_bytes()].concat();
+        if let Some(other) = &with_gates {
+            if self.name.generation != BuildName::UNRIVALLED {
+                let cause = "the clients of a served job share its gates; only --points takes others".into();
+                return Err(JobError { line: 1, column: 1, path: "gates".into(), cause });
+            }
+            build.push(other.has_loose_rotations_and_blocks().into());
+            build.extend(Layout::new(other).circuit().0.into_bytes());
+        }
         let digest = u64::from_le_bytes(*blake3::hash(&build).as_bytes().first_chunk().expect("it has 32 bytes")) | 1;
-        let next = Self { name: BuildName { generation: self.name.generation.saturating_add(1), digest }, build };
+        let name = BuildName { generation: self.name.generation.saturating_add(1), digest };
+        let next = Self { name, build, with_gates };
         let request = next.request(&[], Wish::Build);
-        (next, request)
+        Ok((next, request))
+    }
+
+    /// The job with its build's gates, unless those are the file's.
+    pub fn with_gates(&self) -> Option<&PauliJob> {
+        self.with_gates.as_deref()
     }
 
     fn request(&self, point: &[f64], wish: Wish) -> Vec<u8> {

@@ -9,7 +9,7 @@ mod notes;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
-use hashferry::{MOST_POINTS, Point, Propagator, Result, SharedRequests, Summary, World};
+use hashferry::{Circuit, MOST_POINTS, Point, Propagator, Result, SharedRequests, Summary, World};
 use zerocopy::{IntoBytes, TryFromBytes};
 
 pub use self::asker::{Asker, Rejection};
@@ -19,7 +19,7 @@ pub use self::notes::{has_moved, noted_need};
 use super::afresh::Reader;
 use super::circuit::Payload;
 use super::requests;
-use super::results::{Findings, publish};
+use super::results::{Findings, Replays, publish};
 use super::sizing::report_if_repeatable;
 use super::strings::Strings;
 use crate::answer::Answer;
@@ -34,6 +34,8 @@ struct Asked {
     build: Option<(f64, Point<'static>)>,
     /// Where those lie.
     place_of_build: Range<u64>,
+    /// If that build has other gates: `all_zeros_ask`, and where its circuit starts.
+    circuit: Option<(bool, u64)>,
 }
 
 impl Asked {
@@ -48,7 +50,9 @@ impl Asked {
         let (Ok(wish), start) = (Wish::try_read_from_bytes(&wish), rest.start + head_bytes) else { return Ok(None) };
         let build_bytes = if name.digest == 0 { 0 } else { 8 * (1 + parameters as u64) };
         let has_point = matches!(wish, Wish::Evaluation | Wish::EvaluationWithoutErrors);
-        if rest.end != start + build_bytes || point.len() != if has_point { parameters } else { 0 } {
+        let (end, is_alone) = (start + build_bytes, name.generation == BuildName::UNRIVALLED);
+        let has_gates = is_alone && build_bytes > 0 && rest.end > end;
+        if (rest.end != end && !has_gates) || point.len() != if has_point { parameters } else { 0 } {
             return Ok(None);
         }
         let mut build = None;
@@ -56,10 +60,13 @@ impl Asked {
             shared.file.read_exact_at(floor.as_mut_bytes(), start)?;
             build = Some((floor, Point::in_file(shared.file.clone(), start + 8, parameters)?));
         }
+        let mut all_zeros_ask = [0];
+        shared.file.read_exact_at(&mut all_zeros_ask[..has_gates.into()], end)?;
+        let circuit = has_gates.then_some((all_zeros_ask != [0], end + 1));
         // The propagator checks the same, but would end the job for all of its clients.
         let is_usable = |(floor, at): &(f64, Point<'_>)| (floor.is_nan() || *floor >= 0.0) && at.is_finite();
-        let is_sound = name.generation == BuildName::UNRIVALLED || (point.is_finite() && build.iter().all(is_usable));
-        Ok(is_sound.then_some(Self { point, wish, name, build, place_of_build: start..rest.end }))
+        let is_sound = is_alone || (point.is_finite() && build.iter().all(is_usable));
+        Ok(is_sound.then_some(Self { point, wish, name, build, place_of_build: start..rest.end, circuit }))
     }
 }
 
@@ -70,6 +77,8 @@ struct Servant<'a> {
     notes: Notes,
     /// Whether the propagator has the job's own point, as it has in every new process.
     is_at_own_point: bool,
+    /// And its own circuit.
+    has_own_gates: bool,
 }
 
 /// Answers requests until there are no more. The answer has the counts of the job's own build.
@@ -85,7 +94,7 @@ pub fn serve(
     propagator.commit(world)?;
     let answer = publish(world, notes.own, Findings::default())?;
     let most = if header.method == Method::Checked { 1 } else { MOST_POINTS };
-    let mut servant = Servant { payload, reader, propagator, notes, is_at_own_point: true };
+    let mut servant = Servant { payload, reader, propagator, notes, is_at_own_point: true, has_own_gates: true };
     while let Some(shared) = world.share_requests_or_commit(most, |world| servant.propagator.commit(world))? {
         servant.answer_some(world, &shared)?;
         servant.propagator.prepare_to_wait(world)?;
@@ -113,7 +122,7 @@ impl Servant<'_> {
         if is_another && wish != Wish::Build && name.generation <= latest.generation {
             return world.answer(id, Rejection::Replaced.bytes());
         }
-        self.move_to(world, first)?;
+        self.move_to(world, shared, first)?;
         self.propagator.set_errors(header.error_mode(wish != Wish::EvaluationWithoutErrors));
         if is_another || wish == Wish::Build {
             let Summary { terms, pairs, .. } = self.propagator.build(world)?;
@@ -138,7 +147,7 @@ impl Servant<'_> {
         }
     }
 
-    fn move_to(&mut self, world: &mut World, asked: &Asked) -> Result<()> {
+    fn move_to(&mut self, world: &mut World, shared: &SharedRequests, asked: &Asked) -> Result<()> {
         let (floor, point) = match &asked.build {
             Some((floor, point)) => (Some(*floor).filter(|floor| !floor.is_nan()), point.clone()),
             None if self.is_at_own_point => return Ok(()),
@@ -146,7 +155,20 @@ impl Servant<'_> {
         };
         self.is_at_own_point = asked.build.is_none();
         self.notes.leave_own_build(world, &mut self.propagator)?;
-        self.propagator.move_to(point)?;
+        // Like the point, a request's circuit lasts only until the next requests are taken.
+        let other = match asked.circuit {
+            Some((all_zeros_ask, start)) => Some((all_zeros_ask, Circuit::in_file(shared.file.try_clone()?, start)?)),
+            None if self.has_own_gates => None,
+            None => Some((self.payload.algebra()?.all_zeros_ask, self.payload.circuit()?)),
+        };
+        self.has_own_gates = asked.circuit.is_none();
+        match other {
+            Some((all_zeros_ask, circuit)) => {
+                self.propagator.expect_parts(1.0, |strings| strings.all_zeros_ask = all_zeros_ask);
+                self.propagator.move_with_circuit(world, circuit, point)?
+            }
+            None => self.propagator.move_to(point)?,
+        }
         self.propagator.set_slope_floor(floor.or(self.payload.header.slope_floor))
     }
 }
@@ -161,7 +183,9 @@ fn answer_checked(
     let found = reader.check(world, propagator, point)?;
     propagator.run_pass(world, std::slice::from_ref(point))?;
     propagator.commit(world)?;
-    requests::answer(world, id, reader.complete(found)?, propagator.latest_pass())
+    let points = |_| Ok(point.into());
+    let pass = propagator.latest_pass().map(|pass| Replays::new(propagator, pass, &points));
+    requests::answer(world, id, reader.complete(found)?, pass)
 }
 
 fn answer_replays(
@@ -175,7 +199,8 @@ fn answer_replays(
         propagator.run_pass(world, &points[done..])?;
         propagator.commit(world)?;
         let pass = propagator.latest_pass().expect("a pass has ended");
-        requests::answer_all(world, first_id + done as u64, pass)?;
+        let of_pass = |number: usize| Ok((&points[done + number]).into());
+        requests::answer_all(world, first_id + done as u64, Replays::new(propagator, pass, &of_pass))?;
         done += pass.len();
     }
     Ok(())

@@ -487,7 +487,8 @@ impl<'a> Dialogue<'a> {
             Errors::afresh(&own, &found.slopes, pool)
         };
         let errors = job.additions.errors.are_wanted.then(|| found.errors.clone().unwrap_or_else(limits));
-        Some(Found { errors, ..found })
+        let estimate = found.estimate.filter(|_| job.additions.errors.are_estimated);
+        Some(Found { errors, estimate, ..found })
     }
 
     /// An answer that was recorded is given again, whatever P is now. Only its operator may have to be made anew.

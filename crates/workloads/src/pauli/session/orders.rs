@@ -4,7 +4,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::renaming::Renaming;
-use crate::answer::{Capping, Errors, Reading};
+use crate::answer::{Capping, Errors, Estimate, Reading};
 use crate::pauli::operator::OperatorName;
 
 /// The most bytes of notes in one order or report.
@@ -35,6 +35,8 @@ pub struct Found {
     pub readings: Vec<Reading>,
     /// If the job has `max_terms`.
     pub capping: Option<Capping>,
+    /// That of the value, if the job asks for it.
+    pub estimate: Option<Estimate>,
 }
 
 impl Found {

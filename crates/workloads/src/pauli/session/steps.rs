@@ -9,7 +9,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use super::orders::Found;
-use crate::answer::Errors;
+use crate::answer::{Capping, Errors, Reading};
 use crate::job::{Side, Step};
 use crate::pauli::operator::OperatorName;
 
@@ -40,13 +40,15 @@ pub struct Record {
     pub found: Found,
 }
 
-/// The rest of a [`Record`], as it is stored. Only earlier versions wrote the first four.
+/// The rest of a [`Record`], as it is stored. Only earlier versions wrote the first six.
 #[derive(Serialize, Deserialize)]
 enum Entry {
     BareAnswer(BareFound),
     BareStep(Step, u64, BareFound),
     PlainAnswer(PlainFound),
     PlainStep(Step, Option<Side>, u64, PlainFound),
+    ReadAnswer(ReadFound),
+    ReadStep(Step, Option<Side>, Vec<Range<usize>>, u64, ReadFound),
     Answer(Found),
     Step(Step, Option<Side>, Vec<Range<usize>>, u64, Found),
 }
@@ -58,6 +60,10 @@ struct BareFound(f64, f64, Vec<f64>, Vec<f64>, u64, u64, Option<OperatorName>);
 /// One with its errors and its mark of earlier rules, and no readings.
 #[derive(Serialize, Deserialize)]
 struct PlainFound(BareFound, Option<Errors>, bool);
+
+/// One with its readings and its capping too, and no estimate.
+#[derive(Serialize, Deserialize)]
+struct ReadFound(PlainFound, Vec<Reading>, Option<Capping>);
 
 impl Record {
     fn of(question: Question, entry: Entry, earlier_rules: bool) -> Self {
@@ -73,11 +79,14 @@ impl Record {
             ..Found::default()
         };
         let plain = |PlainFound(bare, errors, earlier_rules)| Found { errors, earlier_rules, ..complete(bare) };
+        let read = |ReadFound(found, readings, capping)| Found { readings, capping, ..plain(found) };
         let (step, found) = match entry {
             Entry::BareAnswer(found) => (None, complete(found)),
             Entry::BareStep(step, mark, found) => (Some((step, mark)), complete(found)),
             Entry::PlainAnswer(found) => (None, plain(found)),
             Entry::PlainStep(step, at, mark, found) => (Some((Step { at, ..step }, mark)), plain(found)),
+            Entry::ReadAnswer(found) => (None, read(found)),
+            Entry::ReadStep(step, at, blocks, mark, found) => (Some((Step { at, blocks, ..step }, mark)), read(found)),
             Entry::Answer(found) => (None, found),
             Entry::Step(step, at, blocks, mark, found) => (Some((Step { at, blocks, ..step }, mark)), found),
         };

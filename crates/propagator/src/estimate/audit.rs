@@ -1,0 +1,44 @@
+//! Propagates a few dropped strings by themselves. They may add up in a state that no product state resembles.
+
+use hashferry_core::{Result, World, engine};
+use hashferry_probe::TermProbe;
+
+use crate::build::{AUDITED, Sample};
+use crate::{Algebra, Circuit, Point};
+
+/// What each string may grow to.
+const MOST_TERMS: usize = 256;
+
+/// So many standard errors of the sum are put down to chance.
+const CHANCE: f64 = 2.0;
+
+/// The size of the error that they show, in the circuit's unit. Each rank takes its own. All ranks must call it.
+pub fn run(
+    world: &mut World,
+    (circuit, point): (&Circuit, &Point<'_>),
+    sample: &Sample,
+    algebra: &mut dyn Algebra,
+) -> Result<f64> {
+    let mut priorities = [highest(sample.audited().map(|(draw, _)| draw.priority))];
+    world.all_reduce(&mut priorities, |a, b| highest(a.into_iter().chain(b)))?;
+    // Each draw above the first that is left out stands for that much, or for itself.
+    let bar = priorities[0][AUDITED];
+    let mut sums = engine::all_or_fail(world, "an audit", |world| {
+        let (mut probe, mut sums) = (TermProbe::of_strings(world, circuit.words(), MOST_TERMS)?, [0.0; 2]);
+        for (draw, key) in sample.audited().filter(|(draw, _)| draw.priority > bar) {
+            let weight = bar.max(draw.lost.abs());
+            let seen = weight.copysign(draw.lost) * probe.value_from(draw.gate + 1, (circuit, point), key, algebra)?;
+            sums = [sums[0] + seen, sums[1] + seen * seen * (1.0 - draw.lost.abs() / weight)];
+        }
+        Ok(sums)
+    })?;
+    world.all_reduce(&mut sums, |a, b| a + b)?;
+    Ok((sums[0].abs() - CHANCE * sums[1].sqrt()).max(0.0))
+}
+
+/// Falling, and filled up with zeros.
+fn highest(priorities: impl Iterator<Item = f64>) -> [f64; AUDITED + 1] {
+    let mut all = Vec::from_iter(priorities);
+    all.sort_unstable_by(|a, b| b.total_cmp(a));
+    std::array::from_fn(|place| all.get(place).copied().unwrap_or(0.0))
+}
