@@ -23,12 +23,14 @@ from qiskit.quantum_info import PauliList, SparseObservable, SparsePauliOp
 import hashferry.qiskit
 from hashferry._driver import PauliJob, PauliResult, job_text
 from hashferry._native import AccuracyWarning, InputError
+from hashferry._qiskit_steps import DEFAULT_FORMULAS
 from hashferry._qiskit_terms import paulis, terms
 
 Entry = dict[str, Any]
+ReadPub = tuple[EstimatorPub, list[list[Entry]]]
 
 OPTIONS = [name for name, own in inspect.signature(PauliJob).parameters.items() if own.kind is own.KEYWORD_ONLY]
-FIELDS = ["min_coefficient", "max_weight", "max_length", "max_terms", "errors", "noise"]
+FIELDS = ["min_coefficient", "max_weight", "max_length", "max_terms", "errors", "estimate", "noise"]
 
 # A key has room for a multiple of so many qubits, so the same ranks serve narrower circuits at no cost.
 WORD_QUBITS = 32
@@ -52,19 +54,30 @@ class Estimator(BaseEstimatorV2):  # type: ignore[misc]
     """Expectations by Pauli propagation, for code that was written for any other `BaseEstimatorV2`.
 
     `fields` are a job's cut-offs, such as `min_coefficient`, and the options of `PauliJob`, such as `memory`. Each
-    value is propagated by itself, and `stds` holds its error, which is a bound and no standard deviation. With
-    `errors=False` that is NaN. A PUB's precision changes no value: an `AccuracyWarning` says if an error exceeds it.
+    value is propagated by itself. `stds` holds its estimated error, or its bound where it has none, and no standard
+    deviation. `estimate=False` leaves the bounds in half the time, and with `errors=False` they are NaN. A PUB's
+    precision changes no value: an `AccuracyWarning` says if an error exceeds it.
 
     The ranks start at the first `run`, and stay until `close`. With a `dir`, each of its jobs has a folder there.
+    A copy has ranks of its own.
     """
 
-    def __init__(self, processes: int, **fields: Any) -> None:
+    def __init__(self, processes: int, *, default_precision: float = 0.0, **fields: Any) -> None:
         if unknown := fields.keys() - {*FIELDS, *OPTIONS}:
             raise InputError(f"an Estimator takes no {min(unknown)!r}; it takes {', '.join(FIELDS + OPTIONS)}")
         self._options = {name: fields.pop(name) for name in OPTIONS if name in fields}
+        fields.setdefault("estimate", fields.get("errors") is not False)
         self._processes, self._fields, self._lock = processes, fields, threading.RLock()
         self._job: SilentJob | None = None
         self._job_text = ""
+        self.default_precision = default_precision
+
+    def __getstate__(self) -> dict[str, Any]:
+        """Algorithms copy their estimator, and models are saved with theirs."""
+        return {**vars(self), "_lock": None, "_job": None}
+
+    def __setstate__(self, state: dict[str, Any]) -> None:
+        self.__dict__.update(state, _lock=threading.RLock())
 
     @property
     def pid(self) -> int | None:
@@ -73,42 +86,75 @@ class Estimator(BaseEstimatorV2):  # type: ignore[misc]
 
     def run(self, pubs: Iterable[EstimatorPubLike], *, precision: float | None = None) -> "FinishedJob":
         """Returns once all values are known, so that Ctrl-C and warnings reach the caller."""
-        read = [read_pub(pub, precision) for pub in pubs]
+        read = [read_pub(pub, self.default_precision if precision is None else precision) for pub in pubs]
         circuits = {id(pub.circuit): pub.circuit for pub, _ in read}
-        jobs = {name: self._converted(circuit) for name, circuit in circuits.items()}
-        with self._lock:
-            try:
-                results = [self._run_pub(pub, jobs[id(pub.circuit)], observables) for pub, observables in read]
-            except hashferry.Error:
-                if self._job is not None and self._job.has_ended():
-                    self.close()
-                raise
+        formulas: list[str] = []
+        token = DEFAULT_FORMULAS.set(formulas)
+        try:
+            jobs = {name: self._for_all_points(circuit) for name, circuit in circuits.items()}
+            results = self._run_pubs(read, jobs)
+        finally:
+            DEFAULT_FORMULAS.reset(token)
+        if formulas:
+            warnings.warn(
+                f"{formulas[0]} takes one step of LieTrotter, as it does once it is transpiled. "
+                "StatevectorEstimator may take the exact exponential; for that, give the gate a finer synthesis",
+                stacklevel=2,
+            )
         for (pub, _), result in zip(read, results, strict=True):
-            if pub.precision and (error := np.max(result.data.stds, initial=0)) > pub.precision:
-                doubt = f"a value may be off by {error:.2g}, and the precision is {pub.precision}; truncate less"
-                warnings.warn(doubt, AccuracyWarning, stacklevel=2)
-            elif "unknown" in result.metadata["accuracy"]:
-                doubt = "the accuracy of a value is unknown, since the cut-offs drop too much; truncate less"
+            if doubt := doubt_of(result, pub.precision):
                 warnings.warn(doubt, AccuracyWarning, stacklevel=2)
         return FinishedJob(PrimitiveResult(results, metadata={"version": 2}))
+
+    def _for_all_points(self, circuit: QuantumCircuit) -> Entry | None:
+        """None if it may yet be expressed once its parameters have values, as with an angle that is not linear."""
+        try:
+            return self._converted(circuit)
+        except InputError:
+            if circuit.num_parameters == 0:
+                raise
+            return None
 
     def _converted(self, circuit: QuantumCircuit) -> Entry:
         # A PUB's observables are on the circuit's own qubits, whether or not it was transpiled.
         point = np.zeros(circuit.num_parameters)
         return hashferry.qiskit.job(circuit, identity(circuit.num_qubits), point, laid_out=True, **self._fields)
 
-    def _run_pub(self, pub: EstimatorPub, fields: Entry, observables: list[list[Entry]]) -> PubResult:
+    def _run_pubs(self, read: list[ReadPub], jobs: dict[int, Entry | None]) -> list[PubResult]:
+        with self._lock:
+            try:
+                return [self._run_pub(pub, jobs[id(pub.circuit)], observables) for pub, observables in read]
+            except hashferry.Error:
+                if self._job is not None and self._job.has_ended():
+                    self.close()
+                raise
+
+    def _run_pub(self, pub: EstimatorPub, fields: Entry | None, observables: list[list[Entry]]) -> PubResult:
         circuit, count = pub.circuit, pub.circuit.num_parameters
         points = pub.parameter_values.as_array(circuit.parameters).reshape(pub.parameter_values.size, count).tolist()
         places = (np.arange(own.size).reshape(own.shape) for own in (pub.observables, pub.parameter_values))
-        found = self._evaluate(fields, [(observables[one], points[other]) for one, other in np.broadcast(*places)])
+        pairs = list(np.broadcast(*places))
+        if fields is not None:
+            found = self._evaluate(fields, [(observables[one], points[other]) for one, other in pairs])
+        else:
+            wanted: dict[int, list[int]] = {}
+            for one, other in pairs:
+                wanted.setdefault(other, []).append(one)
+            known: dict[tuple[int, int], PauliResult] = {}
+            for other, ones in wanted.items():
+                bound = self._converted(circuit.assign_parameters(points[other]))
+                own = self._evaluate(bound, [(observables[one], []) for one in ones])
+                known |= {(one, other): result for one, result in zip(ones, own, strict=True)}
+            found = [known[pair] for pair in pairs]
 
         def gathered(name: str, kind: type) -> Any:
             return np.array([getattr(result, name) for result in found], kind).reshape(pub.shape)
 
-        data = DataBin(evs=gathered("value", float), stds=gathered("value_error", float), shape=pub.shape)
-        metadata = {"target_precision": pub.precision, "circuit_metadata": circuit.metadata}
-        return PubResult(data, {**metadata, "accuracy": gathered("accuracy", object), "kept": gathered("kept", float)})
+        bounds, estimates = gathered("value_error", float), gathered("value_estimated_error", float)
+        data = DataBin(evs=gathered("value", float), stds=np.asarray(np.fmin(estimates, bounds)), shape=pub.shape)
+        metadata = {"target_precision": pub.precision, "circuit_metadata": circuit.metadata, "value_error": bounds}
+        labels = {name: gathered(name, object) for name in ("accuracy", "verdict")}
+        return PubResult(data, {**metadata, **labels, "kept": gathered("kept", float)})
 
     def _evaluate(self, fields: Entry, wanted: list[tuple[list[Entry], list[float]]]) -> list[PauliResult]:
         fields = {**fields, "gradient": False, "absorb": False}
@@ -166,7 +212,18 @@ class FinishedJob(BasePrimitiveJob):  # type: ignore[misc]
     in_final_state, cancelled, cancel = done, running, running
 
 
-def read_pub(given: EstimatorPubLike, precision: float | None) -> tuple[EstimatorPub, list[list[Entry]]]:
+def doubt_of(result: PubResult, precision: float | None) -> str | None:
+    verdicts = result.metadata["verdict"]
+    if precision and (error := np.max(result.data.stds, initial=0)) > precision:
+        return f"a value may be off by {error:.2g}, and the precision is {precision}; truncate less"
+    if "not_converged" in verdicts:
+        return "a value has not converged, since the cut-offs drop too much, and `stds` has its bound; truncate less"
+    if None in verdicts and "unknown" in result.metadata["accuracy"]:
+        return "the accuracy of a value is unknown, since the cut-offs drop too much; truncate less"
+    return None
+
+
+def read_pub(given: EstimatorPubLike, precision: float | None) -> ReadPub:
     """With the terms of each observable. Qiskit would drop coefficients under 1e-8, so it sees only their shape."""
     if not isinstance(given, tuple | list) or len(given) < 2 or isinstance(given[1], ObservablesArray):
         pub = EstimatorPub.coerce(given, precision)

@@ -1,5 +1,7 @@
 """`hashferry.qiskit.Estimator` against Qiskit's own, and OpenQASM 3."""
 
+import pickle
+
 import numpy as np
 import pytest
 
@@ -9,7 +11,8 @@ from support import kill_a_rank
 pytest.importorskip("qiskit")
 
 from qiskit import QuantumCircuit, qasm3, transpile
-from qiskit.circuit.library import efficient_su2
+from qiskit.circuit import Parameter
+from qiskit.circuit.library import PauliEvolutionGate, efficient_su2, zz_feature_map
 from qiskit.primitives import BaseEstimatorV2, StatevectorEstimator
 from qiskit.primitives.containers.estimator_pub import EstimatorPub
 from qiskit.quantum_info import SparseObservable, SparsePauliOp
@@ -52,7 +55,7 @@ def test_pubs_broadcast_as_in_qiskit_and_keep_their_ranks_and_bits_through_a_kil
 
 def test_stds_hold_under_a_cut_off_and_a_missed_precision_is_told():
     wanted = StatevectorEstimator().run(pubs()[:1]).result()[0].data.evs
-    with Estimator(2, min_coefficient=3e-3) as estimator:
+    with Estimator(2, min_coefficient=3e-3, estimate=False) as estimator:
         for _ in range(2):
             with pytest.warns(hashferry.AccuracyWarning, match="unknown"):
                 estimator.run(pubs()[:1])
@@ -126,3 +129,63 @@ def test_max_terms_holds_each_value_to_so_many_terms():
     assert 15 < result.most_terms <= 30 and result.min_coefficient > 0 and abs(result.value - own.evs) < 1e-14
     with pytest.raises(hashferry.InputError, match="has 2 terms"), Estimator(1, max_terms=1) as estimator:
         estimator.run([(circuit, SparsePauliOp(["ZIIII", "IZIII"]))])
+
+
+def test_stds_are_estimates_that_are_far_narrower_than_the_bounds():
+    circuit = QuantumCircuit(12)
+    for _ in range(6):
+        circuit.rx(0.5, range(12))
+        circuit.rzz(0.6, range(12), [*range(1, 12), 0])
+    pub = (circuit, "I" * 11 + "Z")
+    exact = StatevectorEstimator().run([pub]).result()[0].data.evs
+    with Estimator(2, min_coefficient=1e-4) as estimator, Estimator(2, min_coefficient=1e-4, estimate=False) as bare:
+        own, bounded = (one.run([pub]).result()[0] for one in (estimator, bare))
+    assert own.metadata["verdict"] == "estimated" and own.metadata["value_error"] == bounded.data.stds
+    assert own.data.evs == bounded.data.evs and 0 < abs(own.data.evs - exact) < own.data.stds < bounded.data.stds / 10
+    with Estimator(2, min_coefficient=0.2) as estimator, pytest.warns(hashferry.AccuracyWarning, match="not converged"):
+        coarse = estimator.run([pub]).result()[0]
+    assert coarse.metadata["verdict"] == "not_converged" and coarse.data.stds == coarse.metadata["value_error"]
+
+
+def test_angles_that_are_not_linear_take_their_values_and_a_copy_has_its_own_ranks():
+    a, b = Parameter("a"), Parameter("b")
+    circuit, points = zz_feature_map(2).assign_parameters([a, b]), np.random.default_rng(1).uniform(0.1, 1, (3, 2))
+    circuit.cry(a.sin(), 0, 1)
+    circuit.rzz(a**2 + 1 / b, 0, 1)
+    pub = (circuit, [["XY"], ["ZI"]], points)
+    wanted = StatevectorEstimator().run([pub]).result()[0].data.evs
+    with Estimator(1) as estimator:
+        assert estimator.run([pub]).result()[0].data.evs == pytest.approx(wanted, abs=1e-12)
+        with pickle.loads(pickle.dumps(estimator)) as twin:
+            assert twin.run([pub]).result()[0].data.evs == pytest.approx(wanted, abs=1e-12)
+            assert twin.pid != estimator.pid
+
+
+def test_an_evolution_gate_takes_the_step_that_a_transpiler_would_give_it_and_says_so():
+    circuit = QuantumCircuit(2)
+    circuit.append(PauliEvolutionGate(SparsePauliOp(["XI", "ZZ", "IY"]), 0.7), [0, 1])
+    wanted = StatevectorEstimator().run([(circuit.decompose(), "YZ")]).result()[0].data.evs
+    with Estimator(1) as estimator, pytest.warns(UserWarning, match="one step of LieTrotter"):
+        assert estimator.run([(circuit, "YZ")]).result()[0].data.evs == pytest.approx(wanted, abs=1e-12)
+    with pytest.raises(hashferry.InputError, match="needs a product formula"):
+        hashferry.qiskit.job(circuit, "YZ")
+
+
+def test_the_files_of_pennylane_and_cirq_are_read(tmp_path):
+    two, three = (
+        'OPENQASM 2.0;\ninclude "qelib1.inc";\nqreg q[2];',
+        'OPENQASM 3.0;\ninclude "stdgates.inc";\nqubit[2] q;',
+    )
+    texts = [
+        f"{two}\ngphase(0.3) ;\ngphase(-1) q[0],q[1];\nrx(0.4) q[0];\nrx(-pi/2) q[0];\ngphase(0.7) q[1];",
+        f"{three}\nrx(0.4) q[0];\nsxdg q[0];",
+        f"{three}\ngate sxdg a {{ rx(-pi/4) a; }}\nrx(0.4 - pi/4) q[0];\nsxdg q[0];",
+    ]
+    with Estimator(1) as estimator:
+        for text in texts:
+            (path := tmp_path / "circuit.qasm").write_text(text)
+            assert estimator.run([(load(path), "IZ")]).result()[0].data.evs == pytest.approx(np.sin(0.4))
+    # The condition must not pass to the next statement.
+    path.write_text(f"{two}\ncreg c[1];\nif(c==1) gphase(0.3);\nx q[0];")
+    with pytest.raises(hashferry.InputError, match="gphase"):
+        load(path)
