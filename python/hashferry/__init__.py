@@ -36,6 +36,7 @@ from hashferry._native import (
     mixing_hash,
     owner,
 )
+from hashferry._objective import Objective
 from hashferry._operator import operator_parts
 from hashferry._optimize import Minimum, minimize
 from hashferry._steps import Outcome, Stop
@@ -56,6 +57,7 @@ __all__ = [
     "Keys",
     "LinearHash",
     "Minimum",
+    "Objective",
     "OpenLayer",
     "Outcome",
     "PairTape",

@@ -10,6 +10,8 @@ from typing import Any
 
 from hashferry._native import InputError
 
+Entry = dict[str, Any]
+
 # Sums of many products, as in H @ H, leave imaginary parts up to about this share of the largest coefficient.
 ROUNDING = 1e-12
 
@@ -58,3 +60,20 @@ def first_clash(entries: Sequence[Mapping[str, Any]]) -> str | None:
         for factor in clashing:
             clashes[factor] |= 1 << number
     return None
+
+
+def in_blocks(gates: list[Entry]) -> list[Entry]:
+    """A wide block would hardly be truncated, so these are as small as they can be.
+
+    Strings belong together if they flip the same modes and agree on all others. If the whole generator conserves a
+    number of particles, so does each such part. A real hop gets no block, and is truncated as monoprop does it.
+    """
+    parts: dict[object, list[Entry]] = {}
+    for gate in gates:
+        modes = tuple(index // 2 for index in gate.get("majorana", ()))
+        parts.setdefault(modes or gate["pauli"].replace("Y", "X"), []).append(gate)
+    return [entry for own in parts.values() for entry in (own if len(own) == 1 or is_hop(own) else [{"block": own}])]
+
+
+def is_hop(gates: list[Entry]) -> bool:
+    return all(len(own := gate.get("majorana", ())) == 2 and sum(own) % 2 == 1 for gate in gates)

@@ -14,7 +14,7 @@ from openfermion import (
 )
 
 from hashferry._native import InputError
-from hashferry._strings import first_clash, real_parts, string
+from hashferry._strings import first_clash, in_blocks, real_parts, string
 
 __all__ = ["preparation", "rotations", "terms"]
 
@@ -63,23 +63,6 @@ def rotations(
         scale = gate.pop("coefficient")
         gate.update({"parameter": parameter, "scale": scale} if angle is None else {"angle": angle * scale})
     return in_blocks(gates) if block else gates
-
-
-def in_blocks(gates: list[Entry]) -> list[Entry]:
-    """A wide block would hardly be truncated, so these are as small as they can be.
-
-    Strings belong together if they flip the same modes and agree on all others. If the whole generator conserves a
-    number of particles, so does each such part. A real hop gets no block, and is truncated as monoprop does it.
-    """
-    parts: dict[object, list[Entry]] = {}
-    for gate in gates:
-        modes = tuple(index // 2 for index in gate.get("majorana", ()))
-        parts.setdefault(modes or gate["pauli"].replace("Y", "X"), []).append(gate)
-    return [entry for own in parts.values() for entry in (own if len(own) == 1 or is_hop(own) else [{"block": own}])]
-
-
-def is_hop(gates: list[Entry]) -> bool:
-    return all(len(own := gate.get("majorana", ())) == 2 and sum(own) % 2 == 1 for gate in gates)
 
 
 def preparation(state: FermionOperator) -> list[Entry]:

@@ -1,0 +1,224 @@
+"""A job as a function for any optimiser. It builds again by itself, and can gain gates."""
+
+import hashlib
+import os
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from pathlib import Path
+from typing import Any, Literal
+
+import numpy as np
+from numpy.typing import ArrayLike
+
+from hashferry._builds import LIMITS, MovingJob
+from hashferry._descent import Sample, Vector
+from hashferry._driver import MOST_GROWTH, BadCallError, PauliResult, fields_of, job_text, plain_entries
+from hashferry._native import UsageError
+from hashferry._start import check_fields, guard_of
+from hashferry._strings import first_clash, in_blocks
+
+Entry = dict[str, Any]
+Generator = Sequence[Mapping[str, Any]]
+Side = Literal["start", "end"]
+
+# The job has room for so many more parameters, and for at least twice its needs whenever it has to start again.
+SPARE_PARAMETERS = 1024
+
+# A wider job takes no other gates, since its keys have room only for its own.
+MOST_QUBITS = 1024
+
+
+class Objective:
+    """The value and the gradient of a `pauli` job at any point, however far from the last.
+
+    Where a point has strayed, it builds there and answers with the new build. So it can be given to any optimiser, as
+    in `scipy.optimize.minimize(objective, objective.parameters, jac=True)`. The value steps a little at each build.
+
+    The arguments are those of `PauliJob`. With a `dir`, each of its launches has a folder there.
+    """
+
+    builds: int
+    """How many it has made."""
+
+    def __init__(self, job: str | os.PathLike[str] | Mapping[str, Any], processes: int, **options: Any) -> None:
+        check_fields(job)
+        self._processes, self._options, self._guard = processes, options, guard_of(job)
+        try:
+            self._fields = fields_of(job)
+            self._point = np.array(self._fields.get("parameters") or [], np.float64).reshape(-1)
+        except (OSError, TypeError, ValueError):
+            # The launcher names the mistake, and its place in the user's own file.
+            MovingJob(job, processes).close()
+            raise
+        if self._fields.get("gradient") is False:
+            raise UsageError("the job has no gradient, and an `Objective` needs one")
+        self._fields.pop("evaluate_at", None)
+        self._takes_gates = isinstance(qubits := self._fields.get("qubits"), int) and qubits <= MOST_QUBITS
+        self.builds = 0
+        self._last: Sample | None = None
+        self._job: MovingJob | None = None
+        self._start(self._fields.get("gates"), self._point)
+        self._built_at: Vector | None = self._point
+
+    @property
+    def parameters(self) -> Vector:
+        """A copy of the latest point, with a 0 for each gate that was added since."""
+        return self._point.copy()
+
+    @property
+    def fields(self) -> Entry:
+        """The job with the gates that were added, at the latest point."""
+        return {**self._fields, "gates": list(self._fields["gates"]), "parameters": self._point.tolist()}
+
+    @property
+    def pid(self) -> int:
+        """The launcher's process id."""
+        return self._running().pid
+
+    def __call__(self, parameters: ArrayLike) -> tuple[float, Vector]:
+        """The value at a point, and its gradient."""
+        point = self._checked(parameters)
+        if self._last is None or not np.array_equal(point, self._last.point):
+            found = None if self._built_at is None else self._sample(point)
+            if found is None or found.growth > MOST_GROWTH:
+                self._build_at(point)
+                found = self._sample(point)
+            self._last = found
+        self._point = point
+        return self._last.value, self._last.slopes[: len(point)].copy()
+
+    def value(self, parameters: ArrayLike) -> float:
+        return self(parameters)[0]
+
+    def gradient(self, parameters: ArrayLike) -> Vector:
+        return self(parameters)[1]
+
+    def evaluate(self, parameters: ArrayLike | None = None) -> PauliResult:
+        """All that a build at this point gives there, the errors too. By default that is the latest point."""
+        point = self._checked(self._point if parameters is None else parameters)
+        if self._built_at is None or not np.array_equal(point, self._built_at):
+            self._build_at(point)
+        self._point, found = point, vars(self._running().evaluate(self._padded(point)))
+        of_slopes = (name for name in found if name.startswith("gradient") and found[name] is not None)
+        return PauliResult(**{**found, **{name: found[name][: len(point)] for name in of_slopes}})
+
+    def for_jax(self) -> Callable[[Any], Any]:
+        """The value as a function that JAX can compile, map and differentiate once. It keeps this objective alive."""
+        import jax
+
+        def both(point: Any) -> Any:
+            def call(point: Any) -> tuple[Any, Any]:
+                value, gradient = self(np.asarray(point))
+                return np.asarray(value, point.dtype), gradient.astype(point.dtype)
+
+            shapes = tuple(jax.ShapeDtypeStruct(shape, point.dtype) for shape in ((), point.shape))
+            return jax.pure_callback(call, shapes, point, vmap_method="sequential")
+
+        def with_slope(points: Any, directions: Any) -> tuple[Any, Any]:
+            value, gradient = both(points[0])
+            return value, gradient @ directions[0]
+
+        function = jax.custom_jvp(lambda point: both(point)[0])
+        function.defjvp(with_slope)
+        return lambda point: function(jax.numpy.asarray(point, dtype=jax.numpy.result_type(point, float)))
+
+    def pool_slopes(self, pool: Iterable[Generator], parameters: ArrayLike | None = None, *, at: Side) -> Vector:
+        """The slope at θ = 0 that `exp(-iθG/2)` would have at one end, for each G. It takes one build.
+
+        Each G is a list of terms, like the job's observable. The point is the latest unless given.
+        """
+        point, pool = self._checked(self._point if parameters is None else parameters), list(pool)
+        gates = [gate for number, own in enumerate(pool, len(point)) for gate in self._rotations(own, number)]
+        self._build(self._joined(gates, at), np.append(point, np.zeros(len(pool))))
+        self._point = point
+        return self._sample(point).slopes[len(point) : len(point) + len(pool)]
+
+    def add(self, generator: Generator, *, at: Side) -> None:
+        """Adds the gate `exp(-iθG/2)`, whose θ is a new last parameter. The strings of G must commute.
+
+        At the "start" it acts after the job's `preparation` and before all other gates, and at the "end" after all.
+        """
+        if clash := first_clash(plain_entries(generator)):
+            raise BadCallError(f"the generator's strings {clash} do not commute; add it in several steps")
+        gates, point = self._joined(self._rotations(generator, len(self._point)), at), np.append(self._point, 0.0)
+        self._build(gates, point)
+        self._fields["gates"], self._point, self._built_at = gates, point, point
+
+    def _rotations(self, generator: Generator, parameter: int) -> list[Entry]:
+        gates = plain_entries(generator)
+        if not all("coefficient" in term for term in gates):
+            raise BadCallError('a generator is a list of terms, each with a string and a "coefficient"')
+        for gate in gates:
+            gate.update(parameter=parameter, scale=gate.pop("coefficient"))
+        gates = [gate for gate in gates if gate.get("pauli") or gate.get("majorana")]
+        # Under a limit, a block keeps the number of particles.
+        return in_blocks(gates) if any(self._fields.get(name) is not None for name in LIMITS) else gates
+
+    def _joined(self, gates: list[Entry], at: Side) -> list[Entry]:
+        own = list(self._fields["gates"])
+        if at not in ("start", "end"):
+            raise BadCallError(f'at is "start" or "end", not {at!r}')
+        if self._guard is not None:
+            self._guard.check_step(gates, is_at_end=at == "end")
+        may_make_state = any("gate" in gate or "angle" in gate for gate in own)
+        if at == "start" and may_make_state and self._fields.get("preparation") is None:
+            raise BadCallError(
+                "that goes before all gates, and the job does not say whether some of those make the state. Move any "
+                'that do to its "preparation", which takes Clifford gates, or give it "preparation": [] if none does'
+            )
+        return gates + own if at == "start" else own + gates
+
+    def _build_at(self, point: Vector) -> None:
+        self._build(self._fields["gates"], point)
+        self._built_at = point
+
+    def _build(self, gates: list[Entry], point: Vector) -> None:
+        """On the same ranks, unless they have no room for so many parameters, or take no gates."""
+        self._built_at = self._last = None
+        other = {} if gates is self._launched_gates else {"gates": gates, "absorb": bool(self._fields.get("absorb"))}
+        if len(point) > self._room or (other and not self._takes_gates):
+            return self._start(gates, point)
+        self._running().build({"build": self._padded(point).tolist(), **other})
+        self.builds += 1
+
+    def _start(self, gates: Any, point: Vector) -> None:
+        self.close()
+        self._room, self._launched_gates = max(len(point) + SPARE_PARAMETERS, 2 * len(point)), gates
+        # Without the errors there would be no growth. No replay asks for more than that.
+        fields = {**self._fields, "gates": gates, "parameters": self._padded(point), "errors": True}
+        fields["takes_gates"] = self._takes_gates
+        options = dict(self._options)
+        if options.get("dir") is not None:
+            options["dir"] = Path(options["dir"], f"job-{hashlib.sha256(job_text(fields).encode()).hexdigest()[:16]}")
+        self._job = MovingJob(fields, self._processes, **options)
+        self.builds += 1
+
+    def _running(self) -> MovingJob:
+        if self._job is None:
+            raise UsageError("the objective is closed")
+        return self._job
+
+    def _sample(self, point: Vector) -> Sample:
+        return self._running().sample(self._padded(point))._replace(point=point)
+
+    def _padded(self, point: Vector) -> Vector:
+        return np.pad(point, (0, self._room - len(point)))
+
+    def _checked(self, parameters: ArrayLike) -> Vector:
+        point = np.asarray(parameters).astype(np.float64, casting="same_kind")
+        if point.shape != self._point.shape:
+            raise BadCallError(f"the objective's parameters have shape {self._point.shape}, not {point.shape}")
+        if not np.isfinite(point).all():
+            raise BadCallError(f"the parameters must be finite, not {point}")
+        return point
+
+    def close(self) -> None:
+        """Ends the ranks."""
+        job, self._job = self._job, None
+        if job is not None:
+            job.close()
+
+    def __enter__(self) -> "Objective":
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
