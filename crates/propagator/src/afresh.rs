@@ -171,7 +171,7 @@ impl Afresh {
             has_shed_code: false,
             whole_gain: 1.0,
             readout: None,
-            coarser: world.saved().optional_value(COARSER)?.unwrap_or_default(),
+            coarser: common_value(world, COARSER)?.unwrap_or_default(),
             drawn_at: None,
         })
     }

@@ -198,3 +198,23 @@ fn a_ladder_ends_at_its_tolerance_and_its_folder_keeps_each_rungs_estimate() {
         assert_eq!((&again["ladder"], &again["evaluations"]), (&found["ladder"], &found["evaluations"]));
     }
 }
+
+/// The stops fall in the coarser runs, in the propagation that has the draws, and in the build.
+#[test]
+fn an_estimate_goes_on_through_a_resize() {
+    for gradient in [false, true] {
+        let scratch = ring(
+            &json!({"estimate": true, "gradient": gradient, "evaluate_at": [], "error_terms": gradient.then_some(1)}),
+        );
+        let whole = scratch.json("solve job.json -n 2");
+        let error = |result: &Value| result["evaluations"][0]["value_estimated_error"].as_f64().unwrap();
+        for eighths in 1..7 {
+            let mut run = scratch.start_on_leash(&format!("solve job.json -n 2 --commit-every 1 --dir state{eighths}"));
+            run.hold_after_commit(whole["rounds"].as_u64().unwrap() * eighths / 8);
+            run.kill_all();
+            let resized = scratch.json(&format!("solve job.json -n 3 --resize --dir state{eighths}"));
+            let bound = resized["evaluations"][0]["value_error"].as_f64().unwrap();
+            assert!(error(&resized) < bound && (0.3..3.0).contains(&(error(&resized) / error(&whole))), "{resized}");
+        }
+    }
+}

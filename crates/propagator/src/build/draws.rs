@@ -6,18 +6,20 @@
 
 use std::sync::{Mutex, MutexGuard};
 
-use hashferry_core::{Reservation, Result, World};
+use hashferry_core::{Reservation, Result, World, engine};
 use hashferry_packed::bits::set_bits;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::losses::sum_by_lanes;
 use super::rotations::Rotations;
+use super::saving::DRAWS;
 use super::terms::Terms;
 use super::{Build, Setting};
 use crate::Algebra;
 use crate::estimate::ProductStates;
 use crate::limits::STAGE_GATES;
+use crate::state::common_value;
 
 /// In cut-offs.
 const SPACING: f64 = 8.0;
@@ -266,6 +268,14 @@ impl Build {
     /// Has it draw from what it drops. It must record nothing, and must not have passed a gate.
     pub fn start_draws(&mut self, world: &World) -> Result<()> {
         let sample = Sample { random: world.rank().into(), ..Sample::default() };
+        Draws::new(world, self.terms.words, sample).map(|draws| self.scratch.lens.draws = Some(draws))
+    }
+
+    /// After a resize to more ranks, the first ones have the old ranks' samples. All ranks must call it.
+    pub(super) fn inherit_draws(&mut self, world: &mut World) -> Result<()> {
+        let Some(Sample { product_value, .. }) = common_value(world, DRAWS)? else { return Ok(()) };
+        let own = engine::commits_mut(world).own_old_rank()?.optional_value(DRAWS)?;
+        let sample = own.unwrap_or(Sample { random: world.rank().into(), product_value, ..Sample::default() });
         Draws::new(world, self.terms.words, sample).map(|draws| self.scratch.lens.draws = Some(draws))
     }
 

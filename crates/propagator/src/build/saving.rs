@@ -16,7 +16,7 @@ pub const LEAKS: &str = "leaks";
 pub const BACKOFF: &str = "stages without a filter";
 pub const CAP: &str = "cap on terms";
 pub const HOMES_SIZE: &str = "ranks that the homes are for";
-const DRAWS: &str = "draws";
+pub const DRAWS: &str = "draws";
 
 impl Build {
     /// A commit has this region if it was cut in a build.

@@ -48,6 +48,7 @@ impl Build {
         let mut build =
             Self::new(world, Position { survey: None, ..position }, terms, Mail::new(world, width)?, record)?;
         build.inherit_values(world, old_size)?;
+        build.inherit_draws(world)?;
         if position.files_zeros {
             build.inherit_zeros(world, old_zeros, old_size, pass_bytes)?;
             world.release_scratch();
