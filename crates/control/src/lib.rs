@@ -43,6 +43,9 @@ pub const PROTOCOL_VERSION: u32 = 17;
 /// The stream in which a few ranks keep the requests that a new build would need, each as postcard's bytes. An empty one means nothing.
 pub const RECAP_STREAM: &str = "recap";
 
+/// Only a rank whose engine owns its safe points has this stream. After a resize it reads the old ranks before any cut.
+pub const ENGINE_STREAM: &str = "region propagator's circuit";
+
 /// The most processes in one job.
 pub const MAX_PROCESSES: u32 = 1 << 20;
 

@@ -76,6 +76,12 @@ impl Layout {
         self.ranks_where(|runner| runner == machine || self.buddy(runner) == Some(machine))
     }
 
+    /// The ranks of a job of `old_processes` that this machine's ranks read in a resize. Without one, they are its own.
+    pub fn ranks_read_by(&self, machine: u16, old_processes: u32) -> Vec<u32> {
+        let readers = (0..old_processes).zip(self.machine_of.iter().cycle());
+        readers.filter(|(_, runner)| **runner == machine).map(|(rank, _)| rank).collect()
+    }
+
     fn ranks_where(&self, wanted: impl Fn(u16) -> bool) -> Vec<u32> {
         (0..).zip(&self.machine_of).filter(|(_, runner)| wanted(**runner)).map(|(rank, _)| rank).collect()
     }

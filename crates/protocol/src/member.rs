@@ -487,8 +487,8 @@ impl Attempt {
         let stocked = catch_up.map(CatchUp::sources).unwrap_or_default();
         let recorded = self.surveying.map_or(0, |commit| commit.processes);
         let save = self.save.filter(|_| sources.len() > recorded as usize).map(|at| {
-            let has_copies = recorded != config.processes;
-            Resumed { at, ranks: if has_copies { self.kept.clone() } else { self.layout.ranks_of(config.machine) } }
+            let (has_copies, read) = (recorded != at.processes, self.layout.ranks_read_by(config.machine, recorded));
+            Resumed { at, ranks: if has_copies { self.kept.clone() } else { read } }
         });
         let mut stands_in = false;
         for (rank, &source) in (0u32..).zip(sources) {

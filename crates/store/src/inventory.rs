@@ -5,6 +5,7 @@
 use std::collections::BTreeMap;
 use std::io;
 
+use hashferry_control::ENGINE_STREAM;
 use serde::{Deserialize, Serialize};
 
 use super::disk::Folder;
@@ -48,6 +49,8 @@ pub struct Findings {
     pub unread_save: Option<Unread>,
     /// The folder shows that a later attempt went on without that save. It is not taken from borrowed folders.
     pub has_dropped_save: bool,
+    /// The save's ranks are an engine's, so a resize may go on from them.
+    pub is_save_of_engine: bool,
     /// The mean size of the save's ranks that it has found, and what its disk has free.
     pub saved_rank_bytes: u64,
     pub free_bytes: u64,
@@ -129,6 +132,7 @@ impl Inventory {
         self.findings.covers = covers.iter().map(|cover| cover.name.clone()).collect();
         self.findings.unread_save = findings.unread;
         self.findings.has_dropped_save = has_dropped(folder, save).unwrap_or(false);
+        self.findings.is_save_of_engine = parts.values().any(|streams| streams.contains_key(ENGINE_STREAM));
         let bytes: u64 = parts.values().flat_map(Streams::values).map(|extents| segment::length(extents)).sum();
         (self.save, self.findings.saved_rank_bytes) = (Some(save), bytes / parts.len().max(1) as u64);
         // A store counts the references to each file, so there must be only one segment for it.
@@ -178,7 +182,8 @@ impl Inventory {
             });
         }
         self.borrowed.sort_unstable();
-        let Findings { damage, unread, older, unread_save, has_recap, recap, .. } = other.findings;
+        let Findings { damage, unread, older, unread_save, has_recap, recap, is_save_of_engine, .. } = other.findings;
+        self.findings.is_save_of_engine |= is_save_of_engine;
         self.findings.has_recap |= has_recap;
         self.findings.recap = self.findings.recap.take().or(recap);
         self.findings.damage.extend(damage);

@@ -63,7 +63,7 @@ pub(super) struct State {
     /// Ranks as they were at the commit that the attempt started from, kept until it has made its own.
     pub origin: BTreeMap<u32, Streams>,
     /// The same for the ranks of the save that it goes on from, if other machines are to hold them. Until the attempt's first
-    /// cut is settled, those may not have stored them.
+    /// cut is settled, those may not have stored them. Of a save that a resize inherits, all ranks are here.
     pub leaving: BTreeMap<u32, Streams>,
     /// The blocks of the stock, by the machine that they came from, until all ranks are fetched.
     pub stocked: BTreeMap<u16, Held<Extent>>,
@@ -221,7 +221,7 @@ impl Store {
         let first_beside = self.started_from.map_or(0, |old| number_beside(old, 0));
         let mut beside = state.origin.split_off(&first_beside);
         for &rank in ranks {
-            let is_held = self.save.as_ref().is_some_and(|save| save.ranks.binary_search(&rank).is_ok());
+            let is_held = self.own_save().is_some_and(|save| save.ranks.binary_search(&rank).is_ok());
             let mut saved = is_held.then(|| beside.remove(&(first_beside + rank))).flatten();
             let base = match self.resize() {
                 Some(_) => saved.take(),
@@ -424,9 +424,19 @@ impl Store {
         self.started_from.map(|commit| commit.processes).filter(|old| *old != self.processes)
     }
 
+    /// The save that the ranks go on from, if it is at their own P.
+    fn own_save(&self) -> Option<&Resumed> {
+        self.save.as_ref().filter(|save| save.at.processes == self.processes)
+    }
+
+    /// That of the old ranks, if they inherit from one.
+    pub fn inherited_save(&self) -> Option<Commit> {
+        self.save.as_ref().map(|save| save.at).filter(|save| save.processes != self.processes)
+    }
+
     /// The save that the ranks go on from, if it is of a resize.
     pub(super) fn resize(&self) -> Option<Commit> {
-        self.old_processes().and(self.save.as_ref()).map(|save| save.at)
+        self.old_processes().and(self.own_save()).map(|save| save.at)
     }
 
     /// The same if it is not.
@@ -451,24 +461,32 @@ impl Store {
 
     /// The P of the ranks that they inherit from, if they do.
     pub fn inherited_processes(&self) -> Option<u32> {
-        self.old_processes().filter(|_| self.save.is_none())
+        self.old_processes().filter(|_| self.own_save().is_none())
     }
 
-    /// What a rank resumes from. With `inherited`, a rank of the starting commit, whose P was another.
+    /// What a rank resumes from. With `inherited`, a rank of the starting commit or of its save, whose P was another.
     pub fn resume(&self, rank: u32, inherited: bool) -> Option<Resume> {
-        let commit = if inherited { self.old_processes().and(self.started_from) } else { self.resumed_from() }?;
+        let old = || self.inherited_save().or(self.old_processes().and(self.started_from));
+        let commit = if inherited { old() } else { self.resumed_from() }?;
         let (state, is_provisional) = (self.state(), self.resize().is_some());
-        let is_of_save = self.save.is_some() && !inherited;
-        let streams = if is_of_save { &state.parts.get(&rank)?.base } else { state.origin.get(&rank)? };
+        let streams = match (inherited, self.save.is_some()) {
+            (true, _) => self.old_ranks(&state).get(&rank)?,
+            (false, true) => &state.parts.get(&rank)?.base,
+            (false, false) => state.origin.get(&rank)?,
+        };
         let streams = streams.iter().filter(|(name, _)| *name != ANNEX);
         let streams = streams.map(|(name, extents)| (name.clone(), segment::length(extents))).collect();
         Some(Resume { safe_point: commit.safe_point, round: commit.round, streams, is_provisional })
     }
 
+    fn old_ranks<'s>(&self, state: &'s State) -> &'s BTreeMap<u32, Streams> {
+        if self.inherited_save().is_some() { &state.leaving } else { &state.origin }
+    }
+
     /// Where a range of a committed stream lies, if the stream has it.
     pub fn locate(&self, rank: u32, inherited: bool, stream: &str, range: Range<u64>) -> Option<Vec<Extent>> {
         let state = self.state();
-        let streams = if inherited { state.origin.get(&rank)? } else { &state.parts.get(&rank)?.base };
+        let streams = if inherited { self.old_ranks(&state).get(&rank)? } else { &state.parts.get(&rank)?.base };
         let extents = segment::slice(streams.get(stream).map_or(&[], Vec::as_slice), range.clone());
         (Some(segment::length(&extents)) == range.end.checked_sub(range.start)).then_some(extents)
     }

@@ -15,6 +15,8 @@ pub enum Mutation {
     TrustStock,
     /// Give up a rank of a save as soon as another machine is to run it.
     DropMovedSave,
+    /// Leave out of the index the old ranks' save that a resize goes on from.
+    DropInheritedSave,
     /// Keep the parity of the first row that has changed.
     KeepStaleParity,
     /// The same, and take what is rebuilt from it unchecked.

@@ -7,6 +7,8 @@
 //! | --- | --- | --- |
 //! | at the commit's P | where second copies would cost too much | one, on the machine that runs the rank |
 //! | at another P | by a resize, until the job is known to fit. A launch at any other P goes on from the commit | two |
+//!
+//! A resize of an engine's job inherits from a save of the first kind, and keeps it until its own first cut is settled.
 
 use std::io;
 

@@ -14,6 +14,7 @@ use crate::bounds::{
     BLOCK_BYTES, HEAVY_FILE_WORK_BYTES, MAX_IO_THREADS, MIN_MERGE_EXTENTS, SMALL_EXTENT_BYTES, TIDY_SLACK_BYTES,
     TINY_EXTENT_BYTES,
 };
+use crate::mutation::Mutation;
 use crate::shares::in_shares;
 
 /// Each attempt begins files of its own, and each file takes a descriptor. Past so many, the small ones are merged.
@@ -224,7 +225,8 @@ impl Store {
         };
         let origins =
             origin_ranks.iter().map(|&rank| Entry::whole(rank, self.started_from, false, &self.state().origin[&rank]));
-        let leaving_ranks: Vec<_> = self.state().leaving.keys().copied().collect();
+        let mut leaving_ranks: Vec<_> = self.state().leaving.keys().copied().collect();
+        leaving_ranks.retain(|_| self.inherited_save().is_none() || !Mutation::DropInheritedSave.is_active());
         let save = self.save.as_ref().map(|save| save.at);
         let leaving = leaving_ranks.iter().map(|&rank| Entry::whole(rank, save, false, &self.state().leaving[&rank]));
         let parts = self.ranks().into_iter().flat_map(|rank| {

@@ -261,6 +261,11 @@ impl Commits {
     }
 }
 
+#[test]
+fn agents_know_the_region_of_an_engine() {
+    assert_eq!(region_stream(ORIGIN_REGION), hashferry_control::ENGINE_STREAM);
+}
+
 fn region_stream(name: &str) -> String {
     format!("{REGION_PREFIX}{name}")
 }

@@ -604,6 +604,10 @@ impl Attempt {
                 }
                 if commit.processes == self.config.processes && save.is_some() {
                     self.note_saves(commit, works, directive);
+                } else if commit.processes != self.config.processes {
+                    let resumed = (commit, self.save.unwrap_or(commit));
+                    directive.notices.extend(survey::note_inherited(&self.config, resumed, works));
+                    directive.notices.extend(covers::note_rebuilds(&directive.rebuilds));
                 }
                 directive.notices.extend(notices);
                 self.take_up_loans(&sources, &mut directive.notices);
@@ -643,9 +647,7 @@ impl Attempt {
             self.lost_round = Some(lost.round).filter(|_| lost.epoch != resumed.epoch);
             directive.experience.locally_saved_time = Duration::ZERO;
         }
-        let mut rebuilt: Vec<_> = directive.rebuilds.iter().flat_map(|rebuild| rebuild.ranks.iter().copied()).collect();
-        rebuilt.sort_unstable();
-        notices.extend(rebuilt.first().map(|_| format!("rebuilding {} from parity", recovery::name_ranks(&rebuilt))));
+        notices.extend(covers::note_rebuilds(&directive.rebuilds));
         let has_covers = self.save.is_some() && covers::covered_saves(works).next().is_some();
         let covered = covers::intact_save(&self.layout, works).filter(|_| has_covers);
         // Until it has parity in the new sets, one more loss would cost the whole build.

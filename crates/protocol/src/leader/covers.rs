@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use hashferry_store::{Commit, CoverName, Rebuild};
 
 use super::attempt::Works;
-use crate::Layout;
+use crate::{Layout, recovery};
 
 fn covers<'a>(works: &Works<'a>) -> impl Iterator<Item = (u16, &'a CoverName)> {
     works.iter().flat_map(|(report, work)| work.findings.covers.iter().map(|cover| (report.from.machine, cover)))
@@ -34,6 +34,12 @@ pub fn plan_rebuilds(save: Commit, mut missing: Vec<u32>, works: &Works<'_>) -> 
         }
     }
     missing.is_empty().then_some(rebuilds)
+}
+
+pub fn note_rebuilds(rebuilds: &[Rebuild]) -> Option<String> {
+    let mut rebuilt: Vec<_> = rebuilds.iter().flat_map(|rebuild| rebuild.ranks.iter().copied()).collect();
+    rebuilt.sort_unstable();
+    rebuilt.first().map(|_| format!("rebuilding {} from parity", recovery::name_ranks(&rebuilt)))
 }
 
 /// The newest save of which every machine has its cover in the sets of this layout.

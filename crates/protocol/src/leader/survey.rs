@@ -117,11 +117,13 @@ fn places_to_look(config: &Config, commit: Commit, works: &[(&Report, &Work)]) -
     doubtful.take(MOST_NAMED).map(|(report, _)| config.name_folder(report)).collect()
 }
 
-/// The saves at this launch's P that members know to stand beside `old`.
+/// The saves that members know to stand beside `old`, at its P or at this launch's.
 pub fn named_beside(config: &Config, old: Commit, works: &[(&Report, &Work)]) -> impl Iterator<Item = Commit> {
     let known =
         works.iter().flat_map(|(report, _)| report.standing.save.iter().chain(&report.standing.inherited_saves));
-    known.filter(move |one| one.old == old && one.new.processes == config.processes).map(|one| one.new)
+    known
+        .filter(move |one| one.old == old && [old.processes, config.processes].contains(&one.new.processes))
+        .map(|one| one.new)
 }
 
 /// What to do if a resize may have saved work whose name is unknown. Every member notes a save before it is reported, so
@@ -160,9 +162,25 @@ fn has_room(layout: &Layout, old: Commit, works: &[(&Report, &Work)]) -> bool {
     works.iter().all(|(report, work)| {
         let lacks =
             |rank: &u32| work.found.iter().all(|(_, found)| found.binary_search(&number_beside(old, *rank)).is_err());
-        let bytes = layout.ranks_of(report.from.machine).into_iter().filter(lacks).count() as u64 * rank_bytes;
+        let bytes = layout.ranks_read_by(report.from.machine, old.processes).into_iter().filter(lacks).count() as u64
+            * rank_bytes;
         bytes + bytes / SAVE_GROWTH_PARTS <= work.findings.free_bytes
     })
+}
+
+fn no_room(Commit { processes, round, .. }: Commit) -> Error {
+    let message = format!(
+        "the hosts of the first {processes} ranks lack the disk for the old job's local save of round {round}. Free some, or \
+         give each host as many ranks as before. To resize from the last commit instead, give --accept-loss"
+    );
+    Error::new(ErrorKind::Resumable, message)
+}
+
+/// What a resize that goes on from `resumed` has to say of the old ranks' local saves.
+pub fn note_inherited(config: &Config, (old, resumed): (Commit, Commit), works: &[(&Report, &Work)]) -> Option<String> {
+    let lost =
+        named_beside(config, old, works).filter(|save| save.processes == old.processes && *save > resumed).max()?;
+    Some(format!("the resize cannot go on from the local save of round {}", lost.round))
 }
 
 /// To go on from anything else drops a save's ranks. For a resize's work, that takes proof that it is gone. Any other save was
@@ -178,7 +196,11 @@ pub fn judge_beside(
     let known = named_beside(config, old, works).chain(covers::covered_saves(works));
     let gone = Beside::Gone { next: known.filter(|other| *other < save).max() };
     let is_resize = save.processes != old.processes;
+    let is_inherited = save.processes != config.processes;
     let missing: Vec<_> = match recovery::sources(to_fetch(old, Some(save)), works, loans) {
+        // Any other solver's cuts at the new P may need the old ranks beside them, and the save does not stay for that.
+        _ if is_inherited && !works.iter().any(|(_, work)| work.findings.is_save_of_engine) => return gone,
+        _ if is_inherited && !has_room(layout, old, works) && !config.accept_loss => return Beside::End(no_room(save)),
         _ if !is_resize && !has_room(layout, old, works) => return gone,
         Ok(mut sources) => return Beside::Whole(sources.split_off(old.processes as usize), Vec::new()),
         Err(missing) => missing.iter().filter_map(|number| number.checked_sub(old.processes)).collect(),

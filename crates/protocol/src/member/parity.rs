@@ -31,7 +31,7 @@ impl Attempt {
     /// Takes on the ranks of these that it is to run. If it is a helper itself, it stands first, which spares a link.
     pub(super) fn plan_rebuilds(&mut self, config: &Config, rebuilds: &[Rebuild]) {
         for mut rebuild in rebuilds.iter().cloned() {
-            rebuild.ranks.retain(|rank| self.layout.machine_of[*rank as usize] == config.machine);
+            rebuild.ranks.retain(|rank| self.layout.machine_of[(rank % config.processes) as usize] == config.machine);
             rebuild.helpers.sort_by_key(|helper| *helper != config.machine);
             self.rebuilds.extend(Some(rebuild).filter(|rebuild| !rebuild.ranks.is_empty()));
         }

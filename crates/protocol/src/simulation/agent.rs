@@ -262,13 +262,14 @@ impl World {
     }
 
     fn order(&mut self, machine: u16, order: CrewOrder) -> Checked {
+        let is_of_engine = self.copying.is_of_engine;
         let (plan_bytes, agent) = (self.copying.plan_bytes, self.agent(machine).expect("it lives"));
         let epoch = match order {
             CrewOrder::Spawn(epoch, layout) => {
                 let ranks = layout
                     .ranks_of(agent.ident.machine)
                     .into_iter()
-                    .map(|rank| Rank { rank, plan_bytes, ..Rank::default() })
+                    .map(|rank| Rank { rank, plan_bytes, is_of_engine, ..Rank::default() })
                     .collect();
                 agent.crew = Some(Crew {
                     epoch,
@@ -361,7 +362,7 @@ impl World {
         }
         self.oracle.machine_resumes(epoch, place)?;
         self.note_resume(machine, epoch, place.is_none());
-        let from = store.resumed_from().or(from);
+        let from = store.resumed_from().or(store.inherited_save()).or(from);
         let place = from.map(|commit| (commit.epoch, commit.safe_point));
         self.oracle.ranks_go_on(epoch, place)?;
         self.note_if_whole(machine, epoch);

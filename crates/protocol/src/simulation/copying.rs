@@ -13,6 +13,8 @@ use crate::{PassEnd, Wants};
 pub struct Copying {
     /// Each rank stores so many bytes once, besides those that it keeps changing.
     pub plan_bytes: usize,
+    /// They have the stream that an engine's ranks have.
+    pub is_of_engine: bool,
     /// What each byte takes that one of these machines fetches or stocks.
     pub byte_times: BTreeMap<u16, Duration>,
     /// All that has been sent while the job stood still.

@@ -19,6 +19,7 @@ mod gaps;
 mod glitches;
 mod heirs;
 mod holes;
+mod inherited_saves;
 mod joining;
 mod joins;
 mod known_stops;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fastrand::Rng;
-use hashferry_control::{Cut, Edit, Exposure, Level, Order, RECAP_STREAM};
+use hashferry_control::{Cut, ENGINE_STREAM, Edit, Exposure, Level, Order, RECAP_STREAM};
 use hashferry_store::simulation::{Content, Shelves};
 use hashferry_store::{CutWriter, Epoch, Inventory, Parcel, Recap, Store};
 
@@ -32,6 +32,7 @@ pub struct Rank {
     /// The stream of it, if this rank keeps the recap.
     pub recap: Option<Vec<u8>>,
     pub plan_bytes: usize,
+    pub is_of_engine: bool,
     /// A late copy, which is to travel with its next cut.
     pub unsent: Vec<u8>,
     /// The last safe point that it has passed, and the last that it has shown on the board.
@@ -99,7 +100,8 @@ impl Rank {
         let mut rng = Rng::with_seed(store.epoch.id ^ self.passed << 32 ^ u64::from(self.rank));
         let (mut edits, mut bytes) = self.shelves.cut(&mut self.content, &mut rng, 60);
         let plan = (self.plan_bytes > 0).then(|| vec![plan_byte(self.rank); self.plan_bytes]);
-        for (stream, once) in [(RECAP_STREAM, self.recap.clone()), ("plan", plan)] {
+        let engine = self.is_of_engine.then(|| vec![1]);
+        for (stream, once) in [(RECAP_STREAM, self.recap.clone()), ("plan", plan), (ENGINE_STREAM, engine)] {
             if let Some(once) = once.filter(|_| !self.content.contains_key(stream)) {
                 edits.push(Edit { stream: stream.into(), keep: 0..0, append_bytes: once.len() as u64 });
                 bytes.extend(&once);

@@ -5,6 +5,7 @@ use std::time::Duration;
 use rustix::process::Signal;
 
 use super::namespace::Namespace;
+use super::resized_builds::{GOES_ON, assert_like_a_new_job};
 use super::{Log, processes_on, signal_all};
 use crate::support::{Running, Scratch, result_bits};
 
@@ -44,4 +45,24 @@ fn one_lost_disk_after_another_is_rebuilt_with_no_commit_and_the_same_bits() {
     assert!(starts.iter().zip(&covered_rounds).all(|(start, covered)| start >= covered), "{log}");
     assert!(Log(&log).committed_round() < covered_rounds[0] && log.matches("from parity").count() == 3, "{log}");
     assert_eq!(result_bits(&run.finish().json()), result_bits(&scratch.json(&format!("{JOB} --no-commit"))));
+}
+
+#[test]
+fn a_resize_goes_on_from_a_local_save_of_which_one_disk_is_lost() {
+    let scratch = Scratch::new();
+    let Some(mounts) = Namespace::new(&scratch) else { return };
+    scratch.write("job.json", scratch.run("example ising-1m").stdout);
+    mounts.run("mkdir state && mount -t tmpfs -o size=500m,mode=700 small state");
+    let mut run = mounts.start_on_leash(&format!("{JOB} --machines 4 --dir state"));
+    let first = next_covered_round(&mut run, 1, 0);
+    let covered = next_covered_round(&mut run, 1, first);
+    run.crash();
+    assert!(Log(&run.stderr()).committed_round() < covered, "{}", run.stderr());
+    mounts.run("rm -r state/machine-2");
+    let mut run = mounts.start_on_leash("solve job.json -n 12 --machines 5 --dir state --json --resize");
+    run.wait_for_log("resizing from round");
+    let resized = run.finish().expect(0, &[GOES_ON, "from parity"]);
+    let round = resized.stderr.split("resizing from round ").nth(1).and_then(|rest| rest.split(' ').next());
+    assert!(round.unwrap().parse::<u64>().unwrap() >= covered, "{}", resized.stderr);
+    assert_like_a_new_job(&resized.json(), &scratch.json(&format!("{JOB} --no-commit")));
 }

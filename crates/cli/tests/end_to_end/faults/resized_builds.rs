@@ -16,7 +16,7 @@ use super::rebuilds::{POINT, STEP, ask};
 use super::solvers::solver;
 use crate::support::{Running, Scratch, assert_close, eventually, result_bits};
 
-const GOES_ON: &str = "and the build, which goes on after";
+pub const GOES_ON: &str = "and the build, which goes on after";
 
 /// Starts a launch, and returns once it stands before its next safe point, after so many.
 fn hold_after(scratch: &Scratch, launch: &str, safe_points: usize) -> (Running, Leash) {
@@ -100,7 +100,7 @@ fn assert_alike(one: &Value, other: &Value) {
     }
 }
 
-fn assert_like_a_new_job(resized: &Value, new: &Value) {
+pub fn assert_like_a_new_job(resized: &Value, new: &Value) {
     ["terms", "pairs", "evaluations"].into_iter().for_each(|field| assert_alike(&resized[field], &new[field]));
 }
 
