@@ -31,11 +31,11 @@ import shapes
 
 # A process unmaps its code between these, and the last goes on to its end.
 REPLAYED = ["start", "build", "pruning", "start", "evaluation", "start"]
-AGENT = ["agent's launch", "agent's start", "agent's run", "agent's end"]
+AGENT = ["agent's launch", "agent's start", "agent's opening", "agent's run", "agent's end"]
 LAUNCHER = ["agent's launch", "launcher", "agent's end"]
 RARE, RESTART = "other jobs", "agent's restart"
 RANKS_PHASES = ["build", "pruning", "evaluation", "synthetic", "afresh", "start"]
-AGENTS_PHASES = ["agent's run", "agent's start", "agent's end", "agent's launch", "launcher"]
+AGENTS_PHASES = ["agent's run", "agent's opening", "agent's start", "agent's end", "agent's launch", "launcher"]
 END_OF_PHASE = re.compile("^main$|shed_finished_code|shed_last_stage")
 
 # Until then each page brings the 64 KiB around it, so these functions lie together whatever else runs them.
@@ -244,7 +244,7 @@ def main() -> None:
     args, members = parser.parse_args(), members_of_libc()
     os.environ["HASHFERRY_SECRET"] = os.urandom(16).hex()
     # With this, a launcher does not start itself again.
-    os.environ["GLIBC_TUNABLES"] = "glibc.malloc.tcache_max=128"
+    os.environ["GLIBC_TUNABLES"] = "glibc.malloc.tcache_max=128:glibc.pthread.stack_cache_size=0"
     all_functions = [functions_of(binary) for binary in args.programs]
     namesakes = Counter(pattern(symbol) for symbols in all_functions[0].values() for symbol in symbols)
     sure, ambiguous = defaultdict[str, set[str]](set), defaultdict[str, set[str]](set)

@@ -167,6 +167,9 @@ pub const LEASE_BEAT: Duration = Duration::from_secs(1);
 /// After this long without a beat, another host may take the folder. A launch after a crash waits as long.
 pub const LEASE: Duration = Duration::from_secs(10);
 
+/// By then the ranks' links are open, and the agent has run most of the code that it needs only once.
+pub const OPENING_TIME: Duration = Duration::from_secs(1);
+
 /// How often the status file is rewritten while nothing but progress changes.
 pub const STATUS_INTERVAL: Duration = Duration::from_secs(1);
 

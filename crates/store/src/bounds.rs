@@ -4,6 +4,17 @@ use std::time::Duration;
 
 pub use hashferry_control::BLOCK_BYTES;
 
+/// Bytes pass through an agent in pieces of this size at least. Its buffers of a whole block each were a tenth of it.
+pub const LEAST_PIECE_BYTES: usize = BLOCK_BYTES / 4;
+
+/// The size of those pieces for so many bytes. Large cuts take whole blocks, and so the fewest system calls.
+pub fn piece_bytes(all_bytes: u64) -> usize {
+    1 << (all_bytes / 32).clamp(LEAST_PIECE_BYTES as u64, BLOCK_BYTES as u64).ilog2()
+}
+
+/// The index is written once so much has gathered. That names some 700 blocks.
+pub const INDEX_WRITE_BYTES: usize = 12 << 10;
+
 /// Unsynced data past this is flushed before its cut is whole, so that the disk works while ranks still send.
 pub const EARLY_FLUSH_BYTES: u64 = 16 << 20;
 

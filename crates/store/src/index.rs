@@ -11,7 +11,7 @@ use super::format::{Chain, FRAME_HEADER_BYTES, Label};
 use super::parity::CoverName;
 use super::record::{Commit, Epoch};
 use super::segment::{Block, Extent, SegmentId, Streams};
-use crate::bounds::BLOCK_BYTES;
+use crate::bounds::INDEX_WRITE_BYTES;
 
 /// Extents as the index stores them.
 pub type Places = Vec<(SegmentId, Block)>;
@@ -77,7 +77,7 @@ impl Tail {
         let mut buffer = Vec::new();
         while let Some(frame) = frames.next() {
             self.chain.push(&mut buffer, &frame);
-            if buffer.len() >= BLOCK_BYTES || frames.peek().is_none() {
+            if buffer.len() >= INDEX_WRITE_BYTES || frames.peek().is_none() {
                 file.append_at(&buffer, self.bytes)?;
                 self.bytes += buffer.len() as u64;
                 buffer.clear();

@@ -91,6 +91,7 @@ pub use stake::{Results, Stake};
 pub use stall_detector::StallDetector;
 pub use stock::{Pass, Request, Stock};
 pub use tenure::{Adoption, Seat};
+pub use transfer::fit_buffer;
 pub use write_speed::measure_write_speed;
 
 /// What the protocol's simulation needs besides: bugs to plant, and streams to store.

@@ -1,7 +1,7 @@
 //! Data files, and streams as lists of the pieces of them.
 
 use std::collections::BTreeMap;
-use std::io;
+use std::io::{self, Write};
 use std::ops::Range;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
@@ -197,13 +197,41 @@ impl Extent {
 
     /// The extent's bytes, once the checksum of its whole block is verified.
     pub fn read<'a>(&self, buffer: &'a mut Vec<u8>) -> io::Result<&'a [u8]> {
-        let Block { offset, bytes, checksum, ref used } = self.block;
+        let Block { offset, bytes, ref used, .. } = self.block;
         buffer.resize(bytes as usize, 0);
         self.segment.file.read_at(buffer, offset)?;
-        if crc32fast::hash(buffer) != checksum {
-            return Err(self.segment.file.damage(format_args!("the block at byte {offset} fails its checksum")));
-        }
+        self.verify(crc32fast::hash(buffer))?;
         Ok(&buffer[used.start as usize..used.end as usize])
+    }
+
+    /// Writes the extent's bytes in pieces of the buffer's size. The last go only once the checksum of its whole block is
+    /// verified, so a reader must use none until it has all.
+    pub(super) fn copy_to(&self, to: &mut impl Write, buffer: &mut [u8]) -> io::Result<()> {
+        let Block { offset, bytes, ref used, .. } = self.block;
+        let (mut checksum, mut last) = (crc32fast::Hasher::new(), Vec::new());
+        for start in (0..bytes).step_by(buffer.len()) {
+            let end = bytes.min(start + buffer.len() as u32);
+            let piece = &mut buffer[..(end - start) as usize];
+            self.segment.file.read_at(piece, offset + u64::from(start))?;
+            checksum.update(piece);
+            let [from, until] = [used.start, used.end].map(|place| (place.clamp(start, end) - start) as usize);
+            if end == bytes {
+                self.verify(checksum.clone().finalize())?;
+            } else if used.end <= end {
+                last.extend_from_slice(&piece[from..until]);
+                continue;
+            }
+            to.write_all(&piece[from..until])?;
+        }
+        to.write_all(&last)
+    }
+
+    fn verify(&self, checksum: u32) -> io::Result<()> {
+        let offset = self.block.offset;
+        match checksum == self.block.checksum {
+            true => Ok(()),
+            false => Err(self.segment.file.damage(format_args!("the block at byte {offset} fails its checksum"))),
+        }
     }
 }
 
@@ -294,6 +322,8 @@ pub fn apply(streams: &mut Streams, cut: Cut, appended: Vec<Extent>) {
             }
         }
         if !extents.is_empty() {
+            // Most streams have one, and a machine has thousands of streams.
+            extents.shrink_to_fit();
             streams.insert(stream.clone(), extents);
         }
     }

@@ -1,7 +1,7 @@
 //! Keeps a store's files and index in proportion to its streams, however many cuts it has seen.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io;
+use std::io::{self, BufWriter, Write};
 use std::sync::{Arc, Mutex};
 use std::thread::{Builder, JoinHandle};
 
@@ -16,6 +16,7 @@ use crate::bounds::{
 };
 use crate::mutation::Mutation;
 use crate::shares::in_shares;
+use crate::transfer::fit_buffer;
 
 /// Each attempt begins files of its own, and each file takes a descriptor. Past so many, the small ones are merged.
 const SPARE_SEGMENTS: usize = 48;
@@ -53,6 +54,30 @@ fn movable_bytes(state: &State) -> BTreeMap<SegmentId, u64> {
     covered_segments(state).iter().for_each(|id| _ = live_bytes.remove(id));
     state.lanes.values().for_each(|segment| _ = live_bytes.remove(&segment.id));
     live_bytes
+}
+
+/// Takes the bytes of a run of extents that move, and puts them in as few blocks as can hold them.
+struct MovedBlocks<'a> {
+    store: &'a Store,
+    extents: Vec<Extent>,
+    /// Those that have no block yet.
+    missing_bytes: u64,
+}
+
+impl Write for MovedBlocks<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        if self.extents.last().is_none_or(|last| last.block.used.end == last.block.bytes) {
+            let block_bytes = self.missing_bytes.min(BLOCK_BYTES as u64);
+            self.extents.push(self.store.reserve(Lane::Moved, block_bytes as u32, 1)?);
+            self.missing_bytes -= block_bytes;
+        }
+        let open = self.extents.last_mut().expect("one has room");
+        open.fill(bytes).map(|rest| bytes.len() - rest.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 impl Store {
@@ -197,19 +222,15 @@ impl Store {
                 compacted.extend_from_slice(run);
                 continue;
             }
-            let mut missing_bytes = segment::length(run);
-            let mut merged = Vec::new();
+            let missing_bytes = segment::length(run);
+            let buffer = fit_buffer(buffer, missing_bytes);
+            let blocks = MovedBlocks { store: self, extents: Vec::new(), missing_bytes };
+            let mut merged = BufWriter::with_capacity(missing_bytes.min(buffer.len() as u64) as usize, blocks);
             for extent in run {
-                merged.extend_from_slice(extent.read(buffer)?);
+                extent.copy_to(&mut merged, buffer)?;
                 extent.vacate();
-                while missing_bytes > 0 && merged.len() as u64 >= missing_bytes.min(BLOCK_BYTES as u64) {
-                    let bytes = missing_bytes.min(BLOCK_BYTES as u64);
-                    let mut block = self.reserve(Lane::Moved, bytes as u32, 1)?;
-                    merged = block.fill(&merged)?.to_vec();
-                    missing_bytes -= bytes;
-                    compacted.push(block);
-                }
             }
+            compacted.extend(merged.into_inner()?.extents);
         }
         compacted.shrink_to_fit();
         Ok(compacted)

@@ -8,13 +8,22 @@ use hashferry_control::wire;
 use super::cut_writer::CutWriter;
 use super::live::Store;
 use super::parcel::Parcel;
-use crate::bounds::BLOCK_BYTES;
+use crate::bounds::{BLOCK_BYTES, piece_bytes};
+
+/// Lets a buffer grow to the pieces in which so many bytes move. It never shrinks, so both ends of a link keep in step.
+pub fn fit_buffer(buffer: &mut Vec<u8>, all_bytes: u64) -> &mut [u8] {
+    let bytes = buffer.capacity().clamp(piece_bytes(all_bytes), BLOCK_BYTES);
+    buffer.reserve_exact(bytes.saturating_sub(buffer.len()));
+    buffer.resize(bytes, 0);
+    buffer
+}
 
 impl Parcel {
     /// Writes the cut, and its bytes as their checksums on the disk confirm them. The connection checks them from there.
     pub fn send(&self, to: &mut impl Write, buffer: &mut Vec<u8>) -> io::Result<()> {
         to.write_all(&wire::encode(&(self.rank, &self.cut, self.kind)))?;
-        self.appended.iter().try_for_each(|extent| to.write_all(extent.read(buffer)?))
+        let buffer = fit_buffer(buffer, self.bytes());
+        self.appended.iter().try_for_each(|extent| extent.copy_to(to, buffer))
     }
 
     /// Reads what `send` wrote, and puts its bytes on the disk.
@@ -26,10 +35,11 @@ impl Parcel {
 
 impl CutWriter {
     pub(crate) fn fill_from(mut self, from: &mut impl Read, buffer: &mut Vec<u8>) -> io::Result<Parcel> {
+        let buffer = fit_buffer(buffer, self.missing_bytes());
         while self.missing_bytes() > 0 {
-            buffer.resize(self.missing_bytes().min(BLOCK_BYTES as u64) as usize, 0);
+            let room = self.missing_bytes().min(buffer.len() as u64) as usize;
             // A connection hands over whole chunks. To fill the rest of a buffer, it would need a second one.
-            match from.read(buffer) {
+            match from.read(&mut buffer[..room]) {
                 Ok(0) => return Err(io::ErrorKind::UnexpectedEof.into()),
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
                 count => self.write(&buffer[..count?])?,

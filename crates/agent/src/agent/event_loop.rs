@@ -27,6 +27,7 @@ use super::failed_disk::FailedDisk;
 use super::fixtures::Fixtures;
 use super::input::Input;
 use super::loan::Loan;
+use super::stage::Stage;
 use super::status_writer::StatusWriter;
 use crate::bounds::{FAREWELL, MAX_EXPLAINED_MACHINES, NAPS_PER_BEAT, disk_patience, pause_between_steps};
 use crate::clients::{FIRST_CLIENT_TOKEN, Reception};
@@ -68,8 +69,7 @@ pub struct Agent<'a> {
     mismatch: Option<(u16, Duration)>,
     /// When this attempt's ranks were started, until it is known whether they join.
     spawned: Option<Duration>,
-    /// The ranks ran, as of the last step.
-    was_running: bool,
+    stage: Stage,
     born: Instant,
     exit: Option<Exit>,
 }
@@ -118,7 +118,7 @@ impl<'a> Agent<'a> {
             pass: None,
             mismatch: None,
             spawned: None,
-            was_running: false,
+            stage: Stage::Between,
             born: Instant::now(),
             exit: None,
             fixtures,
@@ -258,10 +258,7 @@ impl<'a> Agent<'a> {
         self.deliver_replies(now);
         self.mesh.iter_mut().for_each(|mesh| mesh.flush(now));
         self.status_writer.note(&self.node, now);
-        let is_running = self.node.directive().is_running();
-        if std::mem::replace(&mut self.was_running, is_running) != is_running {
-            system::shed_last_stage();
-        }
+        self.stage.follow(self.node.directive().is_running(), now);
     }
 
     /// Once its disk works, and its probation is over or the job waits, the agent starts afresh. If others depend on it,

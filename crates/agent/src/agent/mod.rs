@@ -10,6 +10,7 @@ mod gauge;
 mod input;
 mod loan;
 mod sizing;
+mod stage;
 mod status_writer;
 
 use std::io;

@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use hashferry_control::wire;
-use hashferry_store::{BLOCK_BYTES, Epoch, Inventory, Parcel, Rebuild, Store};
+use hashferry_store::{Epoch, Inventory, Parcel, Rebuild, Store};
 
 use super::flow::{Heartbeat, Inflow, Outflow, Timed};
 use super::handshake::{Endpoint, Purpose};
@@ -100,7 +100,7 @@ impl Copier {
     pub fn take_shipment(self: &Arc<Self>, from: u16, epoch: Epoch, stream: TcpStream, store: Arc<Store>) {
         self.spawn("copies", from, move |copier| {
             let stream = copier.timed(copier.keep_track(stream)?, from, "second copies");
-            let (mut stream, mut buffer) = (Inflow::new(stream), Vec::with_capacity(BLOCK_BYTES));
+            let (mut stream, mut buffer) = (Inflow::new(stream), Vec::new());
             loop {
                 if store.add_cut(epoch, Parcel::receive(&mut stream, &store, &mut buffer)?)? {
                     (copier.tell)(CopyNews::CutsAreReady(epoch));

@@ -5,7 +5,7 @@ use std::io::{self, Write};
 use std::sync::{Condvar, Mutex};
 use std::time::{Duration, Instant};
 
-use hashferry_store::{BLOCK_BYTES, Parcel};
+use hashferry_store::Parcel;
 
 use super::waits::locked;
 
@@ -49,7 +49,7 @@ impl Shipper {
 
     /// Sends until it is closed.
     pub fn run(&self, mut to: impl Write) -> io::Result<()> {
-        let mut buffer = Vec::with_capacity(BLOCK_BYTES);
+        let mut buffer = Vec::new();
         while let Some(parcel) = self.next() {
             let began = Instant::now();
             parcel.send(&mut to, &mut buffer)?;

@@ -3,8 +3,6 @@
 
 use std::sync::{Condvar, Mutex, PoisonError};
 
-use hashferry_store::BLOCK_BYTES;
-
 use crate::bounds::{LEAST_RANK_BYTES_FOR_THREADS, RANK_BYTES_PER_BUFFER};
 
 #[derive(Default)]
@@ -29,7 +27,7 @@ impl Buffers {
             let state = self.has_free.wait_while(lock(), |state| state.free.is_empty() && state.made >= most);
             let mut state = state.unwrap_or_else(PoisonError::into_inner);
             state.made += u64::from(state.free.is_empty());
-            state.free.pop().unwrap_or_else(|| Vec::with_capacity(BLOCK_BYTES))
+            state.free.pop().unwrap_or_default()
         });
         let result = work(&mut buffer);
         lock().free.push(buffer);

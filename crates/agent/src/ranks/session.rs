@@ -11,7 +11,7 @@ use std::time::Instant;
 
 use hashferry_control::{Caching, Cut, PROTOCOL_VERSION, ToAgent, ToRank, Welcome, wire};
 use hashferry_protocol::Entry;
-use hashferry_store::{BLOCK_BYTES, CutWriter, Extent, Kind, Plot, Store, extend_annex, misuse};
+use hashferry_store::{BLOCK_BYTES, CutWriter, Extent, Kind, Plot, Store, extend_annex, fit_buffer, misuse};
 use mio::net::UnixStream;
 
 use self::mending::Mending;
@@ -274,7 +274,8 @@ impl Session {
             }
             _ => (expected_bytes + read_ahead_bytes).min(BLOCK_BYTES as u64) as usize,
         };
-        buffer.resize(room.max(buffer.len()), 0);
+        let buffer = fit_buffer(buffer, expected_bytes);
+        let room = room.min(buffer.len());
         let mut bytes = match self.socket.read(&mut buffer[..room]) {
             Ok(0) => return Err(io::ErrorKind::UnexpectedEof.into()),
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(false),

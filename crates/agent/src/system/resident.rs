@@ -2,19 +2,24 @@
 #![allow(unsafe_code)]
 
 use std::env;
+use std::mem::MaybeUninit;
 use std::os::unix::process::CommandExt;
 use std::process::Command;
+use std::ptr::null_mut;
 use std::sync::OnceLock;
 
 use hashferry_control::code::{self, Trimmed};
 use hashferry_control::heap::return_free_pages;
+use rustix::param::page_size;
 
 use super::field;
 use super::spawn::{OWN_PROGRAM, program};
 
 /// Each thread of glibc keeps seven freed blocks of each of 64 small sizes. With the holes that they keep apart, those
 /// take half a MiB of an agent. Only the environment can confine that to the smallest, which are the most frequent.
-pub const SMALL_CACHES: (&str, &str) = ("GLIBC_TUNABLES", "glibc.malloc.tcache_max=128");
+/// It also keeps 20 KiB of the stack of each thread that has ended.
+pub const SMALL_CACHES: (&str, &str) =
+    ("GLIBC_TUNABLES", "glibc.malloc.tcache_max=128:glibc.pthread.stack_cache_size=0");
 
 static TRIMMED: OnceLock<Trimmed> = OnceLock::new();
 
@@ -52,12 +57,30 @@ pub fn share_one_heap() {
     let _ = unsafe { libc::mallopt(libc::M_ARENA_MAX, 1) };
 }
 
-/// Gives back the code and the heap of a stage that is over. Starting ranks, running them and ending have little code
-/// in common. `scripts/order-code.py` tells the stages apart by the calls of this function.
+/// Gives back the code, the stack and the heap of a stage that is over. Starting ranks, running them and ending have little
+/// code in common. `scripts/order-code.py` tells the stages apart by the calls of this function.
 #[inline(never)]
 pub fn shed_last_stage() {
     return_free_pages();
     if TRIMMED.get().is_some() {
+        shed_dead_frames();
         code::shed();
+    }
+}
+
+/// Frees what deeper calls have left on this thread's stack.
+#[inline(never)]
+fn shed_dead_frames() {
+    let (mut attributes, mut lowest, mut bytes) = (MaybeUninit::uninit(), null_mut(), 0);
+    // SAFETY: the attributes are read only once they are filled in. The range lies in this thread's own stack, and ends a
+    // page below this frame, which is more than the call itself takes.
+    unsafe {
+        if libc::pthread_getattr_np(libc::pthread_self(), attributes.as_mut_ptr()) == 0 {
+            libc::pthread_attr_getstack(attributes.as_ptr(), &raw mut lowest, &raw mut bytes);
+            libc::pthread_attr_destroy(attributes.as_mut_ptr());
+            let below = (&raw const bytes).addr().checked_sub(lowest.addr()).filter(|below| *below < bytes);
+            let pages = (below.unwrap_or(0) / page_size()).saturating_sub(1);
+            libc::madvise(lowest, pages * page_size(), libc::MADV_DONTNEED);
+        }
     }
 }

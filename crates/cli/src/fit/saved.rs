@@ -19,6 +19,7 @@ const FIRST_LINE: &[u8] = b"hashferry count\n";
 const NAME_IN_FOLDER: &str = "count";
 
 /// For what holds only for one job, one program and one size of page, as a count of what ranks charge does.
+#[inline(never)] // Its 64 KiB of stack would stay in the frame of a whole launch.
 pub fn program_key(format: &str, job: &Job) -> [u8; 32] {
     let mut hasher = blake3::Hasher::new_derive_key(format);
     // A program that may not read itself goes by its release.
