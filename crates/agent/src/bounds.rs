@@ -236,8 +236,15 @@ pub const MAX_CLIENT_CALLS: usize = 32;
 /// `status` asks a further host after this pause, so that one which hangs holds up nothing.
 pub const INQUIRY_PAUSE: Duration = Duration::from_millis(100);
 
-/// Once a host has answered that may be cut off from the rest, it waits this long for another.
-pub const INQUIRY_SECOND_OPINION: Duration = Duration::from_secs(1);
+/// Once a host has answered that lacks some figures, or may be cut off from the rest, it waits this long for a better answer.
+pub const INQUIRY_SECOND_OPINION: Duration = Duration::from_millis(1500);
+
+/// How often a machine of a watched job measures itself, and how long its disk gets for the first figure.
+pub const VITALS_INTERVAL: Duration = Duration::from_secs(2);
+pub const FIRST_VITALS_PAUSE: Duration = Duration::from_millis(50);
+
+/// The share of the time for which a rank is at work is that of about so many beats.
+pub const BUSY_SHARE_LOOKS: f32 = 12.0;
 
 /// How long the agents of a traced job that has stopped try to bring their timelines together. A lost host adds this to the stop.
 pub const TIMELINE_PATIENCE: Duration = Duration::from_secs(1);

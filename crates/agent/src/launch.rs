@@ -4,13 +4,13 @@ use std::ffi::OsString;
 use std::net::SocketAddr;
 use std::num::NonZero;
 use std::path::PathBuf;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 use std::time::Duration;
 
 use hashferry_control::Secret;
 use serde::{Deserialize, Serialize};
 
-use crate::{Arrangement, Changes, Inputs, Intake, Pace, Rebuild, RecapSource};
+use crate::{Arrangement, Changes, Inputs, Inquirer, Intake, Outlook, Pace, Rebuild, RecapSource};
 
 /// One launch of a job. With [`Placement::Hosts`], every host must give the same, but for `machine` and paths.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -89,6 +89,12 @@ pub struct Launch {
     /// Set by them once they have read their input to its end.
     #[serde(skip)]
     pub intake: Arc<OnceLock<Intake>>,
+    /// Kept up to date by whoever shows the job's progress.
+    #[serde(skip)]
+    pub outlook: SharedOutlook,
+    /// If there is one, it is filled in once this launch's agents listen. They then do so even on one machine.
+    #[serde(skip)]
+    pub inquirer: Option<Arc<OnceLock<Inquirer>>>,
     /// Where the machine of rank 0 writes a timeline of the exchanges, once the job has finished.
     #[serde(with = "crate::any_path")]
     pub trace: Option<PathBuf>,
@@ -136,6 +142,8 @@ impl Launch {
             points_file: None,
             recap: RecapSource::default(),
             intake: Arc::default(),
+            outlook: SharedOutlook::default(),
+            inquirer: None,
             trace: None,
         }
     }
@@ -143,6 +151,21 @@ impl Launch {
     /// Whether it commits, and names no folder for that.
     pub fn needs_default_folder(&self) -> bool {
         self.dir.is_none() && self.pace != Pace::Never
+    }
+}
+
+/// Passes a launcher's outlook on to those who watch the job.
+#[derive(Clone, Debug, Default)]
+pub struct SharedOutlook(Arc<Mutex<Option<Outlook>>>);
+
+impl SharedOutlook {
+    /// `None` while nothing is known.
+    pub fn set(&self, outlook: Option<Outlook>) {
+        *self.0.lock().unwrap_or_else(PoisonError::into_inner) = outlook;
+    }
+
+    pub(crate) fn get(&self) -> Option<Outlook> {
+        *self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 

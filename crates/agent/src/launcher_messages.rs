@@ -19,6 +19,8 @@ pub enum ToLauncher {
     WantsRecap {
         origin: u64,
     },
+    /// The job is watched.
+    WantsOutlook,
     /// So many of the failures are behind the job.
     Forgiven(u32),
     /// It has been asked to stop, and takes part in the last commit. It says so at each beat.
@@ -36,6 +38,7 @@ pub enum FromLauncher {
     /// Whether it has requests that wait for a desk to open.
     HasRequests(bool),
     Recap(hashferry_store::Recap),
+    Outlook(Option<hashferry_protocol::Outlook>),
     /// A line of the input has been answered since so many attempts failed.
     Replied {
         restarts: u32,

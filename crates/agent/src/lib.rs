@@ -10,7 +10,7 @@
 //! | [`watch`], [`serve_tracer`] | a solver whose opens are recorded, and its tracer |
 //! | [`Entrance`], [`Service`], [`ask`] | a job that takes clients, and one of those |
 //! | [`Event`], [`Outcome`], [`Error`] | what a launch tells its caller |
-//! | [`status`], [`status_from`], [`glance`], [`committed_size`], [`drain`] | calls about a job, from outside it |
+//! | [`status`], [`Inquirer`], [`glance`], [`committed_size`], [`drain`] | calls about a job, from outside it |
 //! | [`Room`], [`DiskWatch`], [`blame`] | what a host has room for, and which of its limits has been reached |
 
 mod agent;
@@ -40,17 +40,18 @@ mod system;
 mod trace;
 
 pub use bounds::open_files_needed;
-pub use clients::{Service, ask, status_from};
+pub use clients::{Inquirer, Service, ask};
 pub use disk_watch::DiskWatch;
 pub use drain::drain;
 pub use folder::{committed_size, glance, status};
 pub use hashferry_control::{Blocking, make_durable, write_whole};
 pub use hashferry_protocol::{
-    Absence, Application, Arrangement, AwayHost, Changes, Culprit, Error, ErrorKind, Event, Fault, HostList, Intake,
-    Outcome, Pace, Progress, Rebuild, Role, State, Status,
+    Absence, Activity, Answers, Application, Arrangement, AwayHost, Busyness, Changes, Culprit, Error, ErrorKind,
+    Event, Fault, Fill, HostList, HostView, Intake, Outcome, Outlook, Overview, Pace, Progress, Rebuild, Role, State,
+    Status,
 };
 pub use identity::{Inputs, TRACER_ROLE, serve_tracer, watch};
-pub use launch::{Entrance, Hosts, Launch, Placement, Reckoning};
+pub use launch::{Entrance, Hosts, Launch, Placement, Reckoning, SharedOutlook};
 pub use launcher::{
     Barrier, DefaultFolder, exit_on_early_signals, make_room_for_files, run, serve_child, settle_hosts, tell_refusal,
 };

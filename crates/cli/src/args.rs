@@ -241,6 +241,10 @@ pub struct Options {
     /// Write a timeline of the rounds on every machine, in the Chrome trace format, which Perfetto opens
     #[arg(long, value_name = "FILE")]
     pub trace: Option<PathBuf>,
+    /// Serve OpenMetrics of the whole job to anyone at http://ADDRESS/metrics, such as 127.0.0.1:9464 or [::]:9464
+    #[arg(long, value_name = "ADDRESS", value_parser = metrics_address)]
+    #[allow(rustdoc::bare_urls, rustdoc::broken_intra_doc_links, reason = "it is the help text")]
+    pub metrics: Option<SocketAddr>,
     #[command(flatten)]
     pub commits: CommitOptions,
     #[command(flatten)]
@@ -353,6 +357,11 @@ fn variable(text: &str) -> Result<OsString, &'static str> {
 fn listen_address(text: &str) -> Result<SocketAddr, &'static str> {
     let address = text.parse().or_else(|_| text.parse().map(|ip| SocketAddr::new(ip, 0)));
     address.map_err(|_| "write an address such as 0.0.0.0 or ::, or with a port as 0.0.0.0:80 or [::]:80")
+}
+
+fn metrics_address(text: &str) -> Result<SocketAddr, &'static str> {
+    let address = text.parse().ok().filter(|address: &SocketAddr| address.port() > 0);
+    address.ok_or("write an address and a port, such as 127.0.0.1:9464, or 0.0.0.0:9464 for all interfaces")
 }
 
 fn size(text: &str) -> Result<u64, &'static str> {

@@ -81,6 +81,7 @@ impl Launcher {
         }
         hashferry_agent::prepare_for_limits();
         hashferry_agent::make_room_for_files(&launch);
+        let launch = Launch { inquirer: options.metrics.map(crate::metrics::serve).transpose()?, ..launch };
         Ok(Self { launch, machine, other_input: None, shares_log: cluster.shares_log(), json: options.json })
     }
 
@@ -104,6 +105,7 @@ impl Launcher {
     ) -> Result<Finished> {
         let place_in_log = if self.shares_log { self.machine } else { 0 };
         let mut monitor = Monitor::new(place_in_log, self.json || requests.is_some());
+        monitor.shared_outlook = self.launch.outlook.clone();
         let mut loss = None;
         let ended = hashferry_agent::run(self.launch, requests, |event| {
             monitor.show(&event);

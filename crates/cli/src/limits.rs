@@ -61,3 +61,15 @@ pub const OTHER_INPUT_PAUSE: Duration = Duration::from_millis(500);
 
 /// How long `status` waits for any host to answer.
 pub const STATUS_PATIENCE: Duration = Duration::from_secs(5);
+
+/// The connections that `--metrics` serves at once, each on a thread.
+pub const METRICS_CALLERS: usize = 16;
+
+/// The longest request that it takes. Those of Prometheus have 300 bytes.
+pub const METRICS_REQUEST_BYTES: usize = 8 << 10;
+
+/// How long it waits for a caller to send or to read.
+pub const METRICS_PATIENCE: Duration = Duration::from_secs(10);
+
+/// It asks the job no more often than this.
+pub const METRICS_PAGE_LIFE: Duration = Duration::from_millis(500);

@@ -296,3 +296,14 @@ pub const MOST_APPLICATIONS: usize = 64;
 
 /// That of DNS.
 pub const LONGEST_HOST_NAME: usize = 253;
+
+/// For how long after a question about the job its machines measure their vitals. That outlasts the pause between scrapes.
+pub const WATCH_TIME: Duration = Duration::from_secs(300);
+
+/// A rank is named as slow if it is at work for this share of the time, and so many times as much as the typical one.
+/// The shares are sampled, and among thousands of even ranks the busiest can seem 0.3 above the rest.
+pub const LEAST_SLOW_RANK_SHARE: f32 = 0.75;
+pub const SLOW_RANK_RATIO: f32 = 3.0;
+
+/// The bounds by which the times of answers are counted. Evaluations take from milliseconds to minutes.
+pub const ANSWER_SECONDS: [f64; 11] = [0.01, 0.03, 0.1, 0.3, 1.0, 3.0, 10.0, 30.0, 100.0, 300.0, 1000.0];

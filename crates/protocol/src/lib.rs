@@ -47,6 +47,7 @@ mod message;
 mod mutation;
 mod news;
 mod node;
+mod overview;
 mod pace;
 #[cfg(test)]
 mod pace_tests;
@@ -93,6 +94,7 @@ pub use message::{
     Verdict,
 };
 pub use node::Node;
+pub use overview::{Activity, Answers, Busyness, Fill, HostView, Outlook, Overview, Vitals};
 pub use placement::{Means, homes};
 pub use price::Price;
 pub use rank_list::{OfRank, RankList};

@@ -108,7 +108,11 @@ impl Member {
 
     /// That of the attempt that it is in.
     pub fn layout(&self) -> Option<&Layout> {
-        self.attempt.as_ref().map(|attempt| &*attempt.layout)
+        self.shared_layout().map(Arc::as_ref)
+    }
+
+    pub fn shared_layout(&self) -> Option<&Arc<Layout>> {
+        self.attempt.as_ref().map(|attempt| &attempt.layout)
     }
 
     /// Whether a directive is known to be of this agent's own launch.

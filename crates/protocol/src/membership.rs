@@ -245,6 +245,7 @@ impl Membership {
 /// between beats.
 fn has_only_drifted(last: &mut Report, new: &Report) -> bool {
     (last.serial, last.heard.1, last.experience) = (new.serial, new.heard.1, new.experience);
+    last.vitals.clone_from(&new.vitals);
     if let Some((last, new)) = last.work.as_mut().zip(new.work.as_ref()) {
         (last.crew.stuck, last.crew.private_bytes) = (new.crew.stuck.clone(), new.crew.private_bytes);
     }

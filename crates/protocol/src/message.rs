@@ -201,6 +201,8 @@ pub struct Directive {
     pub notices: Vec<String>,
     pub progress: Progress,
     pub waits: Vec<(u32, u32)>,
+    /// Somebody has lately asked about the job, so each machine is to report its vitals.
+    pub is_watched: bool,
 }
 
 impl Directive {
@@ -354,6 +356,7 @@ pub struct Report {
     /// How often its agent has been paused for long enough to seem silent.
     pub pauses: u32,
     pub work: Option<Work>,
+    pub vitals: Option<Box<crate::Vitals>>,
     /// Its `--dir`.
     pub job_dir: Common<String>,
     pub state: Common<MachineState>,

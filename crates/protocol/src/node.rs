@@ -1,6 +1,7 @@
 //! One agent's place among the others: whom it follows, and what it passes on.
 
 mod hosts;
+mod watching;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -63,6 +64,7 @@ pub struct Node {
     last_step: Duration,
     next_beat: Duration,
     last_left_out: Duration,
+    watched_until: Duration,
     actions: Vec<Action>,
 }
 
@@ -97,6 +99,7 @@ impl Node {
             last_step: now,
             next_beat: now,
             last_left_out: now,
+            watched_until: now,
             actions: Vec::new(),
             config,
             list,
@@ -512,6 +515,7 @@ impl Node {
             self.stocker.follow(&self.config, &self.directive, &mut self.member.report, now, &mut self.actions);
             self.send_report(is_beat, now);
             let Some(leader) = self.leader.as_mut().filter(|_| now >= self.defers_until) else { break };
+            leader.directive.is_watched = now < self.watched_until;
             leader.step(now, is_beat, self.serial + 1);
             if !std::mem::take(&mut is_beat) && leader.directive == *self.directive {
                 break;

@@ -38,6 +38,7 @@ enum Task {
     StoreHosts(Arc<HostList>),
     /// The job has so many places now, and so many of them write to this disk.
     NoteHosts(u16, u64),
+    MeasureFolder,
 }
 
 /// What the thread leaves to the next, if its agent starts afresh.
@@ -83,7 +84,7 @@ pub struct DiskThread {
     pub stall_detector: StallDetector,
     pub folder: Folder,
     pub stock: Arc<Stock>,
-    /// What the folder's files took at the last survey.
+    /// What the folder's files took at the last survey, or when they were last measured.
     pub folder_bytes: Arc<AtomicU64>,
     pub write_speed: Option<u64>,
 }
@@ -221,6 +222,11 @@ impl DiskThread {
         let _ = self.jobs.send(Task::NoteHosts(site.hosts.len() as u16, disk_sharers(site)));
     }
 
+    /// Brings `folder_bytes` up to date.
+    pub fn measure_folder(&self) {
+        let _ = self.jobs.send(Task::MeasureFolder);
+    }
+
     pub fn give_up_parity(&self) {
         let _ = self.jobs.send(Task::GiveUpParity);
     }
@@ -354,6 +360,7 @@ impl Worker {
                 Ok(Task::StoreHosts(list)) if self.free_bytes.is_some() => stored_hosts::store(&self.folder, &list)?,
                 Ok(Task::StoreHosts(_)) => {}
                 Ok(Task::NoteHosts(places, sharers)) => (self.runner.machines, self.disk_sharers) = (places, sharers),
+                Ok(Task::MeasureFolder) => self.folder.routinely(|| self.measure_folder()),
                 Ok(Task::DropStock) => self.runner.stock.clear(),
                 Err(RecvTimeoutError::Timeout) => {}
                 Err(RecvTimeoutError::Disconnected) => return Ok(()),
@@ -409,7 +416,7 @@ impl Worker {
             self.next_look = Instant::now();
             self.look_at_space();
             self.runner.free_bytes = free_bytes_at(&self.folder) / self.disk_sharers;
-            self.folder_bytes.store(self.folder.counted(|| crate::folder::bytes_in(&self.folder.path)), Relaxed);
+            self.measure_folder();
         }
         if let (Job::Survey { absent, looks_back: true, .. }, Some(folders)) = (&mut job, &self.newer_folders) {
             absent.extend(self.folder.counted(|| folders.set_aside()));
@@ -436,6 +443,12 @@ impl Worker {
     /// Tells the loop of a refusal, and returns whether there is one.
     fn pass_on(&self, refusal: Option<Error>) -> bool {
         refusal.map(|error| self.inbox.send(Input::Refused(error))).is_some()
+    }
+
+    fn measure_folder(&self) {
+        if self.free_bytes.is_some() {
+            self.folder_bytes.store(self.folder.counted(|| crate::folder::bytes_in(&self.folder.path)), Relaxed);
+        }
     }
 
     fn look_at_space(&mut self) {

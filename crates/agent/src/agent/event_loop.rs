@@ -6,6 +6,7 @@ mod clients;
 mod hosts;
 mod parity;
 mod timelines;
+mod watching;
 
 use std::io;
 use std::net::TcpListener;
@@ -59,6 +60,7 @@ pub struct Agent<'a> {
     reception: Reception,
     has_rank_0_just_asked: bool,
     timelines: timelines::Timelines,
+    watching: watching::Watching,
     failed_disk: Option<FailedDisk>,
     loan: Option<Loan>,
     /// The pass over its stock that is under way.
@@ -110,6 +112,7 @@ impl<'a> Agent<'a> {
             reception: Reception::default(),
             has_rank_0_just_asked: false,
             timelines: Default::default(),
+            watching: Default::default(),
             node,
             attempt: None,
             last_crew: None,
@@ -237,6 +240,7 @@ impl<'a> Agent<'a> {
         }
         self.measure_strain(is_beat, now);
         self.measure_room();
+        self.follow_for_watchers(now);
         let mut has_more = true;
         while has_more && self.exit.is_none() {
             self.take_arrivals(now);
@@ -594,7 +598,7 @@ impl<'a> Agent<'a> {
                 }
                 (Purpose::Client | Purpose::Through, _) => self.admit_client(&greeting, stream, now),
                 (Purpose::Join, _) => self.take_application(&greeting, stream),
-                (Purpose::Status, _) => self.give_account(&greeting, stream),
+                (Purpose::Status, _) => self.give_account(&greeting, stream, now),
                 (Purpose::Timeline(epoch), _) => self.timelines.note_call(epoch, stream),
                 (Purpose::Parity(epoch, number), Some(attempt)) if epoch == attempt.epoch => {
                     attempt.parity.answer(number, greeting.from.machine, stream);
@@ -654,6 +658,7 @@ impl<'a> Agent<'a> {
             }
             Input::Launcher(FromLauncher::Replied { restarts }) => self.node.note_reply(restarts),
             Input::Launcher(FromLauncher::Recap(recap)) => self.node.give_recap(recap),
+            Input::Launcher(FromLauncher::Outlook(outlook)) => self.watching.outlook = outlook,
             Input::Launcher(FromLauncher::HasRequests(has_any)) => self.reception.expects_requests = has_any,
             Input::Launcher(FromLauncher::Asks(asks)) => self.reception.hear_launcher(asks),
             Input::Application(application, caller) => _ = caller.send(self.node.apply(application, now)),

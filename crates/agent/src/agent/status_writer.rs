@@ -5,7 +5,7 @@ use std::time::Duration;
 use std::{fs, io};
 
 use hashferry_control::Level;
-use hashferry_protocol::{Absence, Account, AwayHost, Ending, Node};
+use hashferry_protocol::{Absence, AwayHost, Ending, Node};
 use hashferry_store::{Folder, Standing};
 
 use crate::bounds::STATUS_INTERVAL;
@@ -130,14 +130,9 @@ impl StatusWriter {
         }
     }
 
-    /// For a caller from outside. `disk_bytes` is the size of this host's folder.
-    pub fn account(&self, node: &Node, disk_bytes: u64) -> Account {
-        let commit = node.standing().record.and_then(|record| record.commit);
-        Account {
-            status: Status { disk_bytes, away: self.away(node), ..self.look(node) },
-            safe_point: commit.map_or(0, |commit| commit.safe_point),
-            is_in_touch: node.directive().has_quorum && !node.is_leader_late(),
-        }
+    /// For a caller from outside.
+    pub fn status(&self, node: &Node) -> Status {
+        Status { away: self.away(node), ..self.look(node) }
     }
 
     /// Returns whether that cannot wait for the next interval.

@@ -19,5 +19,5 @@ mod tunnel;
 pub use ask::{Service, ask};
 pub use caller::{Caller, Heard};
 pub use client::{Client, Route};
-pub use inquiry::{ask_host, status_from};
+pub use inquiry::{Inquirer, ask_host};
 pub use reception::{FIRST_CLIENT_TOKEN, Reception};

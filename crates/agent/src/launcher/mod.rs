@@ -32,7 +32,7 @@ use crate::bounds::open_files_needed;
 use crate::folder::folder_error;
 use crate::net::{choose_interfaces, listen};
 use crate::site::Site;
-use crate::{DiskWatch, Error, ErrorKind, Event, Launch, Outcome, Pace, Placement, folder, identity, system};
+use crate::{DiskWatch, Error, ErrorKind, Event, Inquirer, Launch, Outcome, Pace, Placement, folder, identity, system};
 
 /// Runs a job to its end, restarts included, and calls `events` on this thread meanwhile. Beside the outcome comes
 /// the folder that it has made, if the launch named none.
@@ -71,7 +71,9 @@ pub fn run(
     let is_resuming = is_resuming.map_err(|error| folder_error(&error))?;
     drop(watch);
     let listeners = match site.launch.placement.clone() {
-        Placement::OneMachine if site.launch.entrance.is_none() => vec![Listeners::default()],
+        Placement::OneMachine if site.launch.entrance.is_none() && site.launch.inquirer.is_none() => {
+            vec![Listeners::default()]
+        }
         Placement::OneMachine => listen_on_loopback(&mut site, 1).map_err(usage)?,
         Placement::Machines { count, .. } => act_as_machines(&mut site, count).map_err(usage)?,
         Placement::Hosts(hosts) => {
@@ -80,6 +82,10 @@ pub fn run(
             vec![hosts::join(&mut site, hosts, has_run, &mut events).map_err(usage)?]
         }
     };
+    if let Some(inquirer) = &site.launch.inquirer {
+        let addresses = listeners.iter().filter_map(|own| own.agents.first()?.local_addr().ok());
+        let _ = inquirer.set(Inquirer::at(addresses, site.secret.clone()));
+    }
     site.network().map(Event::Notice).into_iter().for_each(&mut events);
     system::shed_last_stage();
     let ended = run_site(site, listeners, requests, &mut events);

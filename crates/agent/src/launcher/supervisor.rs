@@ -272,6 +272,10 @@ impl<'a> Supervisor<'a> {
                 }
             }
             Message::Agent(_, ToLauncher::Renumbered(place)) => self.site.machine = place,
+            Message::Agent(place, ToLauncher::WantsOutlook) => {
+                let outlook = self.site.launch.outlook.get();
+                self.agents[place].orders.iter().for_each(|orders| orders(FromLauncher::Outlook(outlook)));
+            }
             Message::Agent(_, ToLauncher::Stopping) => last_resort::note_life(),
             Message::Agent(place, ToLauncher::End(ending)) => {
                 self.agents[place].has_spoken_last = true;

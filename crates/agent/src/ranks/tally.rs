@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use hashferry_control::seal::Damaged;
 use hashferry_control::{Failure, Stats};
-use hashferry_protocol::{Config, CrewStage, CrewView, Layout, RankList, SYMPTOM_GRACE, Totals};
+use hashferry_protocol::{Busyness, Config, CrewStage, CrewView, Layout, RankList, SYMPTOM_GRACE, Totals};
 
 use super::crew::Crew;
 use super::shared::News;
@@ -208,6 +208,10 @@ impl Tally {
             view.failure.get_or_insert(Error::new(ErrorKind::Failed, culprit.to_string()));
         }
         view.dead.get_or_insert((culprit, is_crash));
+    }
+
+    pub fn busyness(&self, crew: &Crew) -> Option<Busyness> {
+        self.watch.busyness(crew.ranks())
     }
 
     /// Samples what changes too often to be reported each time.

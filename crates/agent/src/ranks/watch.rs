@@ -4,12 +4,12 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use hashferry_control::{Forecast, Reading, Wait};
-use hashferry_protocol::{HeldBack, Stuck, Unserved};
+use hashferry_protocol::{Busyness, HeldBack, Stuck, Unserved};
 
 use super::crew::Crew;
 use super::shared::Shared;
 use crate::Progress;
-use crate::bounds::{LOOKS_PER_FREEZER_CHECK, MAX_PROCESS_CHECKS, RSS_SAMPLES};
+use crate::bounds::{BUSY_SHARE_LOOKS, LOOKS_PER_FREEZER_CHECK, MAX_GAUGED_RANKS, MAX_PROCESS_CHECKS, RSS_SAMPLES};
 use crate::system::{self, Activity};
 
 #[derive(Clone, Default)]
@@ -17,6 +17,8 @@ struct Seen {
     reading: Option<Reading>,
     still_since: Duration,
     suspended_since: Option<Duration>,
+    /// The share of the last looks at which it was not waiting for others.
+    busy: f32,
 }
 
 pub struct Watch {
@@ -58,6 +60,10 @@ impl Watch {
         self.socket_bytes
     }
 
+    pub fn busyness(&self, ranks: &[u32]) -> Option<Busyness> {
+        Busyness::of_all(ranks.iter().zip(&self.seen).map(|(rank, seen)| Busyness::of_rank(*rank, seen.busy)))
+    }
+
     pub fn look(&mut self, crew: &Crew, now: Duration) -> Sighting {
         let (shared, mut sighting) = (&*crew.shared, Sighting::default());
         let posts = self.seen.len();
@@ -95,6 +101,8 @@ impl Watch {
             if has_moved || matches!(activity, Some(Activity::Working | Activity::Suspended)) {
                 seen.still_since = now;
             }
+            let is_busy = reading.wait == Wait::Busy || is_suspended || activity == Some(Activity::Working);
+            seen.busy += (f32::from(u8::from(is_busy)) - seen.busy) / BUSY_SHARE_LOOKS;
             let (rank, safe_point, age) = (shared.ranks[post], reading.safe_point, now - seen.still_since);
             if !has_moved
                 && !is_suspended
@@ -125,6 +133,14 @@ impl Crew {
     /// Whether any rank is at its own work.
     pub fn is_computing(&self) -> bool {
         (0..self.ranks().len()).any(|post| self.shared.board.read(post as u32).wait == Wait::Busy)
+    }
+
+    /// The memory of all ranks, going by an even sample.
+    pub fn held_bytes(&self) -> u64 {
+        let posts = self.ranks().len();
+        let sample = (0..posts).step_by(posts.div_ceil(MAX_GAUGED_RANKS).max(1));
+        let bytes: u64 = sample.clone().map(|post| system::held_bytes(self.shared.pids[post].load(Relaxed))).sum();
+        bytes * posts as u64 / sample.len().max(1) as u64
     }
 
     pub fn cpu_time(&self, post: usize) -> Option<system::CpuTime> {

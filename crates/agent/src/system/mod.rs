@@ -117,6 +117,11 @@ pub fn private_bytes(pid: u32) -> u64 {
     field(format!("/proc/{pid}/status"), "RssAnon:").unwrap_or(0) << 10
 }
 
+/// That, and the shared memory that it maps.
+pub fn held_bytes(pid: u32) -> u64 {
+    private_bytes(pid) + (field(format!("/proc/{pid}/status"), "RssShmem:").unwrap_or(0) << 10)
+}
+
 /// Raises the soft limit on open files to the hard one, for this process and its ranks, and returns it.
 pub fn raise_file_limit() -> u64 {
     let most = getrlimit(Resource::Nofile).maximum;

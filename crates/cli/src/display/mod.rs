@@ -2,11 +2,14 @@
 
 mod answer;
 mod ladder;
+mod live;
+mod metrics;
 mod monitor;
 mod outlook;
 mod pauli;
 mod readings;
 mod series;
+mod status;
 mod step;
 mod streams;
 mod time_left;
@@ -18,8 +21,11 @@ use serde::Serialize;
 
 pub use answer::{Evaluation, Results, Seconds, operator_name};
 pub use indicatif::HumanCount as Count;
+use live::Live;
+pub use metrics::open_metrics;
 pub use monitor::Monitor;
 pub use series::Series;
+pub use status::Seen;
 pub use step::step_text;
 pub use streams::{finish_printing, is_unread, print, print_bytes, print_json, say};
 pub use usage::Usage;

@@ -4,7 +4,7 @@ use std::sync::{Arc, Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
 use bytesize::ByteSize;
-use hashferry_agent::{Culprit, Event, Progress};
+use hashferry_agent::{Culprit, Event, Progress, SharedOutlook};
 use indicatif::{ProgressBar, ProgressState, ProgressStyle};
 
 use super::outlook::Outlook;
@@ -36,6 +36,7 @@ pub struct Monitor {
     /// Of a propagator.
     outlook: Outlook,
     estimate: Estimate,
+    pub shared_outlook: SharedOutlook,
     last_progress: Progress,
     holdup: Option<u32>,
     /// A commit can lie before the first round, and a restart then resumes from it.
@@ -58,6 +59,7 @@ impl Monitor {
             course: Course::default(),
             outlook: Outlook::default(),
             estimate,
+            shared_outlook: SharedOutlook::default(),
             last_progress: Progress::default(),
             holdup: None,
             has_committed: false,
@@ -85,14 +87,13 @@ impl Monitor {
             }
             Event::LocalNotice(notice) => self.line(notice.clone()),
             Event::Resuming => self.has_committed = true,
-            _ if self.place_in_log > 0 => {}
             Event::Started { round } => {
                 // The ranks have yet to say where they are.
                 (self.course, self.holdup, self.last_line) = (Course::default(), None, Instant::now());
                 self.outlook = if *round == 0 { Outlook::default() } else { self.outlook.resumed() };
                 match round {
                     0 if !self.has_committed => self.log("started".into()),
-                    _ => self.line(format!("resumed from round {round}")),
+                    _ => self.tell(format!("resumed from round {round}")),
                 }
             }
             Event::Progress(progress) => self.progress(*progress),
@@ -101,7 +102,7 @@ impl Monitor {
                 self.has_committed = true;
                 self.log(format!("{} round {round}", if *is_count { "count saved at" } else { "committed" }));
             }
-            Event::Notice(notice) => self.line(notice.clone()),
+            Event::Notice(notice) => self.tell(notice.clone()),
             _ => {}
         }
     }
@@ -114,10 +115,17 @@ impl Monitor {
         self.aside(|| say(format_args!("[{:.1}s] {text}", self.launched.elapsed().as_secs_f64())));
     }
 
+    /// What every host knows, and one says.
+    fn tell(&self, text: String) {
+        if self.place_in_log == 0 {
+            self.line(text);
+        }
+    }
+
     /// What the bar shows anyway.
     fn log(&self, text: String) {
         if self.bar.is_hidden() {
-            self.line(text);
+            self.tell(text);
         }
     }
 
@@ -144,6 +152,8 @@ impl Monitor {
             text += &format!(", waiting for rank {rank}");
         }
         let left = left.filter(|_| self.holdup.is_none());
+        let time_left = left.clone().map(|range| range.into_inner().into());
+        self.shared_outlook.set(Some(hashferry_agent::Outlook { share_done: share, time_left }));
         let left = left.map(|range| format!("{} left, ", time_left::text(&range)));
         if self.last_line.elapsed() >= limits::LOG_PERIOD {
             self.last_line = Instant::now();

@@ -27,6 +27,7 @@ mod launch_mistakes;
 mod launchers;
 mod max_terms;
 mod memory;
+mod metrics;
 mod moved_inputs;
 mod noise;
 mod non_blocking;

@@ -2,7 +2,7 @@
 //!
 //! Rank 0 keeps the file `round` up to date. With the argument `lopsided`, it alone has safe points. A number
 //! stands for fewer rounds. With `swelling` after that, its last round is long and leaves a large state.
-//! With `stuck`, it never reaches a safe point.
+//! With `stuck`, it never reaches a safe point. With `laggard`, rank 3 takes ten times as long.
 
 use std::time::Duration;
 
@@ -20,8 +20,9 @@ fn main() -> std::process::ExitCode {
             std::thread::sleep(Duration::from_millis(10));
             world.barrier()?;
         }
+        let is_laggard = world.rank() == 3 && std::env::args().any(|argument| argument == "laggard");
         for round in done + 1..=rounds {
-            std::thread::sleep(Duration::from_millis(10));
+            std::thread::sleep(Duration::from_millis(if is_laggard { 100 } else { 10 }));
             world.open_round(
                 Records::fixed(&[first_hash(0, world.size()) as u32], &[round], 1),
                 Combine::No,

@@ -51,6 +51,8 @@ struct Seat {
     /// How many of them have gone out on this link.
     delivered: usize,
     requests: VecDeque<Bytes>,
+    /// When the desk was first tended after each of those had come.
+    arrivals: VecDeque<Duration>,
     has_queued: bool,
     knows_it_waits: bool,
 }
@@ -65,11 +67,14 @@ impl Seat {
         let count = oldest.saturating_sub(self.oldest).try_into().unwrap_or(usize::MAX);
         let replies = self.replies.drain(..self.replies.len().min(count)).len();
         self.requests.drain(..self.requests.len().min(count - replies));
+        self.arrivals.drain(..self.arrivals.len().min(count - replies));
         (self.oldest, self.delivered) = (self.oldest.max(oldest), self.delivered.saturating_sub(count));
     }
 
-    fn settle(&mut self, reply: Result<Bytes, String>) {
+    /// Returns when the request came.
+    fn settle(&mut self, reply: Result<Bytes, String>) -> Option<Duration> {
         self.replies.extend(self.requests.pop_front().map(|_| reply));
+        self.arrivals.pop_front()
     }
 
     /// A client that does not take its replies gets no more.
@@ -122,7 +127,7 @@ impl Desk {
             return Err("an id is out of range");
         }
         let place = self.seats.iter().position(|seat| seat.client == client).unwrap_or_else(|| {
-            let (link, (replies, requests)) = (Ok(link), Default::default());
+            let (link, (replies, requests, arrivals)) = (Ok(link), Default::default());
             let knows_it_waits = has_queued;
             self.seats.push_back(Seat {
                 client,
@@ -131,6 +136,7 @@ impl Desk {
                 replies,
                 delivered: 0,
                 requests,
+                arrivals,
                 has_queued,
                 knows_it_waits,
             });
@@ -175,6 +181,7 @@ impl Desk {
             turn.client = turn.client.or(next.map(|seat| seat.client));
         }
         for seat in &mut self.seats {
+            seat.arrivals.resize(seat.requests.len(), now);
             while let Some(cause) = refusals.cause(seat.due()).filter(|_| !seat.requests.is_empty()) {
                 seat.settle(Err(cause.clone()));
             }
@@ -215,13 +222,11 @@ impl Desk {
         Some(Shown::Requests(self.shown.0, requests))
     }
 
-    /// Takes rank 0's answer.
-    pub fn answer(&mut self, id: u64, answer: Vec<u8>) {
-        let Some((client, own_id)) = (id == self.shown.0).then(|| self.shown.1.pop_front()).flatten() else { return };
+    /// Takes rank 0's answer. Returns when its request came, if that still waited.
+    pub fn answer(&mut self, id: u64, answer: Vec<u8>) -> Option<Duration> {
+        let (client, own_id) = (id == self.shown.0).then(|| self.shown.1.pop_front())??;
         self.shown.0 += 1;
-        if let Some(seat) = self.seats.iter_mut().find(|seat| seat.client == client && seat.due() == own_id) {
-            seat.settle(Ok(answer.into()));
-        }
+        self.seats.iter_mut().find(|seat| seat.client == client && seat.due() == own_id)?.settle(Ok(answer.into()))
     }
 
     /// The next thing to send on a link. Ask only while that has room.

@@ -82,6 +82,11 @@ pub struct Account {
     pub safe_point: u64,
     /// It hears a leader that hears at least half of the hosts.
     pub is_in_touch: bool,
+    pub overview: crate::Overview,
+    /// It leads, and has the vitals of all the hosts that it hears.
+    pub is_complete: bool,
+    /// Where the leader is, if that is another host and is heard.
+    pub leader: Option<SocketAddr>,
 }
 
 /// The job's hosts as they are now, so that a client outlasts those that it was given.

@@ -119,7 +119,7 @@ impl Service {
         };
         if let Some((first, requests, _)) = host.pass.take_if(|(.., since)| can_commit && now - *since >= millis(20)) {
             let shared = (first..).zip(requests).take_while(|(_, request)| **request != TOO_LARGE);
-            shared.for_each(|(id, request)| host.desk.answer(id, answer_to(&request)));
+            shared.for_each(|(id, request)| _ = host.desk.answer(id, answer_to(&request)));
             self.steps += 1;
         }
         host.desk.tend(&self.refusals, now);
@@ -280,7 +280,7 @@ fn a_client_that_takes_no_replies_gets_one_pass_and_holds_up_nobody() {
         }
         let Some(Shown::Requests(first, requests)) = desk.show(&refusals, 99) else { panic!("rank 0 waits") };
         passes[usize::from(requests[0][0])] += 1;
-        (first..).zip(requests).for_each(|(id, _)| desk.answer(id, vec![0; 10_000]));
+        (first..).zip(requests).for_each(|(id, _)| _ = desk.answer(id, vec![0; 10_000]));
         while let Some(ToClient::Reply(id, Ok(answer))) = desk.next_word(Link::Connection(1)) {
             clients[1].0.settle(id, answer.len()).unwrap();
         }

@@ -1,7 +1,6 @@
 //! Joins the agent's clients to its rank 0.
 
 use std::net::TcpStream;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use hashferry_protocol::{Desk, Link, Roles, Shown, ToClient, Whereabouts};
@@ -53,17 +52,6 @@ impl Agent<'_> {
         };
     }
 
-    pub(super) fn give_account(&self, greeting: &Greeting, stream: TcpStream) {
-        let word = if greeting.terms == Site::inquiry_terms() {
-            let disk_bytes = self.disk_thread.folder_bytes.load(Relaxed);
-            ToClient::Account(Box::new(self.status_writer.account(&self.node, disk_bytes)))
-        } else {
-            let why = format!("{} runs another release", self.config.host(self.config.machine));
-            ToClient::Refused(Error::new(ErrorKind::Usage, why))
-        };
-        Reception::say_only(stream, &word);
-    }
-
     /// Takes what rank 0 says to the desk.
     pub(super) fn hear_rank_0(&mut self, news: News, now: Duration) {
         let Some(attempt) = &self.attempt else { return };
@@ -78,7 +66,9 @@ impl Agent<'_> {
             }
             News::PeeksAtRequests => attempt.crew.answer_peek(self.reception.has_requests()),
             News::Answered(id, answer) => {
-                self.reception.desk().into_iter().zip([answer]).for_each(|(desk, answer)| desk.answer(id, answer));
+                if let Some(arrival) = self.reception.desk().and_then(|desk| desk.answer(id, answer)) {
+                    self.watching.answers.note(now.saturating_sub(arrival));
+                }
                 self.deliver_replies(now);
                 // A reader says so itself, and a line of a job that grows takes several requests.
                 if self.reader().is_none() && self.config.rebuild != Rebuild::WithRecap {
