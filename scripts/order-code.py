@@ -48,6 +48,10 @@ FEW_RANKS = "-n 4 --machines 2 --commit-every 50"
 TRACED = {b"HASHFERRY_RANK=0", b"HASHFERRY_RANK=16", b"HASHFERRY_RANK=37"}
 # More than all link to each other. The leader and one more are traced.
 HOSTS, TRACED_AGENTS = 18, 2
+# Enough for relays, and for the leader's maps to have several levels.
+MANY_HOSTS = 70
+SMALL_BYTES = 700
+SMALL_CACHES = "glibc.malloc.tcache_max=128:glibc.malloc.mxfast=0:glibc.pthread.stack_cache_size=0"
 
 TRACE_ME, CONTINUE, GET_REGISTERS, SET_REGISTERS, DETACH, SET_OPTIONS = 0, 7, 12, 13, 17, 0x4200
 FOLLOW_ALL, KILL_ON_EXIT, EXEC_EVENT, ANY_THREAD = 0x1E, 0x100000, 4, 0x40000000
@@ -111,6 +115,13 @@ def functions_of(binary: str) -> Functions:
         if match := re.fullmatch(r"(\w+) \w+ [tTwWi] (\S+)", line):
             functions[int(match[1], 16)].append(match[2])
     return functions
+
+
+def small_functions(binary: str) -> set[str]:
+    """By all the names that they may be listed under."""
+    listing = subprocess.check_output(["nm", "--defined-only", "--print-size", binary], text=True)
+    symbols = [name for size, name in re.findall(r"\w+ (\w+) [tTwW] (\S+)", listing) if int(size, 16) <= SMALL_BYTES]
+    return {name for symbol in symbols for name in (pattern(symbol), f"{whole(symbol)}*")}
 
 
 def start_traced(command: list[str], log: Path) -> int:
@@ -200,6 +211,7 @@ def trials(binary: str) -> list[Trial]:
         *(Trial(job, FEW_RANKS, [RARE]) for job in (checked, zipf)),
         Trial(long, "-n 72", REPLAYED, HOSTS),
         Trial(ising, "-n 72 --commit-interval 500ms --json", REPLAYED, HOSTS),
+        Trial(ising, "-n 140 --commit-interval 2s --timeout 5min", REPLAYED, MANY_HOSTS),
         Trial(ising, "-n 8 --commit-interval 200ms --timeout 10s", [RARE], 4, loses_host=True),
     ]
 
@@ -229,10 +241,11 @@ def group_of(used: set[str]) -> tuple[str, str]:
     return ranks, ", ".join(phase for phase in AGENTS_PHASES if phase in used) or (RESTART if RESTART in used else "")
 
 
-def print_groups(uses: dict[str, set[str]]) -> None:
+def print_groups(uses: dict[str, set[str]], small: set[str]) -> None:
+    """Small functions lie together. They are most of those that a job may call in a phase where no trial has."""
     groups = defaultdict(list)
-    for name, used in sorted(uses.items()):
-        groups[group_of(used)].append(name)
+    for name in sorted(uses, key=lambda name: (name not in small, name)):
+        groups[group_of(uses[name])].append(name)
     for titles, names in sorted(groups.items()):
         print(f"# {'; '.join(filter(None, titles))}", *names, sep="\n")
 
@@ -244,7 +257,7 @@ def main() -> None:
     args, members = parser.parse_args(), members_of_libc()
     os.environ["HASHFERRY_SECRET"] = os.urandom(16).hex()
     # With this, a launcher does not start itself again.
-    os.environ["GLIBC_TUNABLES"] = "glibc.malloc.tcache_max=128:glibc.pthread.stack_cache_size=0"
+    os.environ["GLIBC_TUNABLES"] = SMALL_CACHES
     all_functions = [functions_of(binary) for binary in args.programs]
     namesakes = Counter(pattern(symbol) for symbols in all_functions[0].values() for symbol in symbols)
     sure, ambiguous = defaultdict[str, set[str]](set), defaultdict[str, set[str]](set)
@@ -260,9 +273,10 @@ def main() -> None:
                 if name:
                     (sure if is_first or name not in namesakes else ambiguous)[name].add(phase)
     print("# Written by scripts/order-code.py.")
-    print_groups(sure)
+    print_groups(sure, small_functions(args.programs[0]))
     print("# The rest is for other builds.")
-    print_groups({name: used for name, used in ambiguous.items() if name not in sure and used - set(AGENTS_PHASES)})
+    rest = {name: used for name, used in ambiguous.items() if name not in sure and used - set(AGENTS_PHASES)}
+    print_groups(rest, set())
 
 
 if __name__ == "__main__":

@@ -26,7 +26,7 @@ with hashferry.join("looks") as world:
 
 # strace lets go of what starts a program, so as to spare the ranks. With settings for glibc, the launcher does not
 # start itself again.
-FOLLOW_THE_AGENT = "-f -b execve -E GLIBC_TUNABLES=glibc.malloc.tcache_max=128:glibc.pthread.stack_cache_size=0 -o trace"
+FOLLOW_THE_AGENT = "-f -b execve -E GLIBC_TUNABLES=glibc.malloc.tcache_max=128 -o trace"
 
 SICK_SOLVER = """
 import re, hashferry

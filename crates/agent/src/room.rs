@@ -2,13 +2,25 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
+use std::thread::available_parallelism;
+
+use hashferry_router::MAX_ROUTERS;
 
 use crate::bounds::{WAITING_REQUEST_BYTES, WAITING_REQUEST_PARTS};
 use crate::system::{default_parent_dir, free_memory_bytes, is_in_memory, private_bytes};
 use crate::{Launch, Pace, Placement};
 
-/// An agent's own size, with its buffers for cuts and second copies.
-const AGENT_BYTES: u64 = 16 << 20;
+/// An agent's own size, with its code and its buffers for cuts and second copies.
+const AGENT_BYTES: u64 = 4 << 20;
+
+/// What may wait in its routers on the smallest host. On a larger one, more comes out of the kernel's part.
+const WAITING_BYTES: u64 = 8 << 20;
+
+/// A router's stack, rings and cache. There is at most one for each rank that has a core.
+const ROUTER_BYTES: u64 = 256 << 10;
+
+/// What an agent keeps of each machine of the job, if it comes to lead.
+const BYTES_PER_MACHINE: u64 = 2 << 10;
 
 /// One part in so many is left for page tables, and for the pages of a commit on their way to the disk.
 const KERNEL_PARTS: u64 = 32;
@@ -28,14 +40,19 @@ pub struct Room {
 }
 
 impl Room {
-    /// For so many agents, which store so many copies of their ranks' state in `dir`, or in the default folder.
-    pub fn measure(agents: u32, copies: u64, dir: Option<&Path>) -> Self {
+    /// For a host that stands for `agents` of a job's machines. They store so many copies of their ranks' state in `dir`, or
+    /// in the default folder.
+    pub fn measure([processes, machines, agents]: [u32; 3], copies: u64, dir: Option<&Path>) -> Self {
+        let cores = available_parallelism().map_or(1, |cores| cores.get() as u32);
+        let routers = processes.div_ceil(machines).min(cores.div_ceil(agents)).min(MAX_ROUTERS as u32);
+        let agent_bytes =
+            AGENT_BYTES + WAITING_BYTES + ROUTER_BYTES * u64::from(routers) + BYTES_PER_MACHINE * u64::from(machines);
         let free_bytes = free_memory_bytes();
         let holds_folder = copies > 0 && is_in_memory(&dir.map_or_else(default_parent_dir, PathBuf::from));
         // What an earlier launch stored is no longer free, and is part of the folder's share.
         let stored = dir.filter(|_| holds_folder).and_then(|dir| crate::glance(dir).ok());
         let all_bytes = free_bytes.saturating_add(stored.map_or(0, |status| status.disk_bytes));
-        let job_bytes = (all_bytes - all_bytes / KERNEL_PARTS).saturating_sub(AGENT_BYTES * u64::from(agents));
+        let job_bytes = (all_bytes - all_bytes / KERNEL_PARTS).saturating_sub(agent_bytes * u64::from(agents));
         let states = 1 + if holds_folder { STATES_IN_A_FOLDER * copies } else { 0 };
         Self { free_bytes, ranks_bytes: (job_bytes / states).min(free_bytes), holds_folder }
     }
@@ -43,12 +60,12 @@ impl Room {
     pub(crate) fn of(launch: &Launch) -> Self {
         let (agents, machines) = match &launch.placement {
             Placement::OneMachine => (1, 1),
-            Placement::Machines { count, .. } => ((*count).into(), (*count).into()),
+            Placement::Machines { count, .. } => ((*count).max(1).into(), (*count).into()),
             Placement::Hosts(hosts) => (1, hosts.names.len()),
         };
         let copies = u64::from(launch.pace != Pace::Never) << u8::from(machines > 1 && !launch.shared_storage);
         let _watch = crate::DiskWatch::over_folder(launch);
-        Self::measure(agents, copies, launch.dir.as_deref())
+        Self::measure([launch.processes, machines.max(1) as u32, agents], copies, launch.dir.as_deref())
     }
 }
 

@@ -230,6 +230,7 @@ impl Member {
         }
     }
 
+    #[inline(never)]
     fn enter(&mut self, epoch: Epoch, members: &[Ident], layout: Arc<Layout>, actions: &mut Vec<Action>) {
         let kept = layout.kept_by(self.config.machine);
         let is_new = |agent: &&Ident| **agent != self.report.from && self.fellows.binary_search(agent).is_err();
@@ -486,6 +487,7 @@ impl Attempt {
     }
 
     /// Plans the fetches, and returns the job that opens the store.
+    #[inline(never)]
     fn prepare(&mut self, config: &Config, sources: &[u16], catch_up: Option<&CatchUp>) -> Job {
         // A late copy would send those again.
         let stocked = catch_up.map(CatchUp::sources).unwrap_or_default();

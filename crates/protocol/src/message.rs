@@ -355,6 +355,8 @@ pub struct Report {
     pub leader_silence: Duration,
     /// How often its agent has been paused for long enough to seem silent.
     pub pauses: u32,
+    /// For how long its disk has left a call unanswered, once that is over a lull.
+    pub disk_silence: Duration,
     pub work: Option<Work>,
     pub vitals: Option<Box<crate::Vitals>>,
     /// Its `--dir`.
@@ -418,8 +420,6 @@ pub struct MachineState {
     pub wants_fresh_start: bool,
     /// Machines whose last word to it was a refusal.
     pub refusals: BTreeMap<u16, Error>,
-    /// For how long its disk has left a call unanswered, once that is over a lull.
-    pub disk_silence: Duration,
     /// Its launcher's, while the job lacks ranks.
     pub recap: Option<Recap>,
     /// While the leader asks for it.

@@ -360,6 +360,7 @@ impl Node {
         self.links.iter().map(|&machine| Action::Send(machine, Gossip::Parting(self.me, why.clone()))).collect()
     }
 
+    #[inline(never)]
     fn hear_parting(&mut self, agent: Ident, why: String, now: Duration) {
         if agent == self.me || self.gone.contains_key(&agent) {
             return;

@@ -141,6 +141,7 @@ fn explain(config: &Config, strangers: &[Folder<'_>], others: &[Folder<'_>], cla
 
 /// The machines that a running job does without, because their folders are not its own, each with the reason.
 /// `mustering` is the attempt whose members are starting their ranks, if one is.
+#[inline(never)]
 pub fn intruders(config: &Config, reports: &[&Report], mustering: Option<Epoch>) -> Vec<(u16, String)> {
     let warm = || census::folders(reports).filter(|folder| folder.seat.is_warm);
     let Some(newest) = warm().max_by_key(|folder| folder.seat.record) else { return Vec::new() };

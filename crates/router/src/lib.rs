@@ -31,7 +31,7 @@ pub mod wire;
 pub use grid::{Grid, GridStage};
 pub use legs::Legs;
 pub use limits::{
-    LENT_BYTES, MAX_PAIRED_RANKS, MAX_WAITING_LOANS, SHEAF_BYTES, SILENT_BEATS, credit_bytes, shared_bytes,
+    LENT_BYTES, MAX_PAIRED_RANKS, MAX_ROUTERS, MAX_WAITING_LOANS, SHEAF_BYTES, SILENT_BEATS, credit_bytes, shared_bytes,
 };
 pub use machine::{Call, Loss, Routers, Setting};
 pub use placement::Placement;

@@ -69,7 +69,7 @@ pub fn credit_bytes(processes: u32) -> u32 {
 /// With less credit than two sheaves, every frame would need a message of credit.
 const LEAST_CREDIT_BYTES: u32 = 32 << 10;
 
-/// The early frames in a machine's routers may take half of an agent's 16 MiB, and half of the 1/32 that is left for the kernel.
+/// The early frames in a machine's routers may take the 8 MiB that are set aside for them, and half of the 1/32 that is left for the kernel.
 fn waiting_bytes(room_bytes: u64) -> u64 {
     (8 << 20) + room_bytes / 64
 }

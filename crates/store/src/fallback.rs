@@ -125,6 +125,7 @@ impl Store {
     }
 
     /// Folds the cuts up to a local save into the bases. What the last commit is made of stays.
+    #[inline(never)]
     pub(super) fn settle_local_save(&self, save: Commit) -> io::Result<()> {
         let state = &mut *self.state();
         let (count, mut dead_bytes) = (state.take_points(save), state.drop_leaving());

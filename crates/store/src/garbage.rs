@@ -82,6 +82,7 @@ pub fn sweep(folder: &Folder) -> io::Result<()> {
 
 /// The same once the commit has proved whole, with these ranks here and the others elsewhere. Returns the segments that the
 /// index names.
+#[inline(never)]
 pub(super) fn sweep_surveyed(folder: &Folder, surveyed: &Inventory) -> io::Result<Vec<SegmentId>> {
     let ends = if matches!(folder.find(INDEX), Ok(None)) { Ok(Ends::new()) } else { named_ends(folder) };
     let Ok(mut ends) = ends else { return Ok(Vec::new()) };

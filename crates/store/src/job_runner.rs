@@ -493,6 +493,7 @@ impl JobRunner {
         store.remove_garbage()
     }
 
+    #[inline(never)]
     fn survey(
         &mut self,
         commit: Commit,
@@ -536,6 +537,7 @@ impl JobRunner {
         all
     }
 
+    #[inline(never)]
     fn open_store(&mut self, epoch: Epoch, processes: u32, save: Option<Resumed>) -> io::Result<Arc<Store>> {
         let commit = self.ledger.record.and_then(|record| record.commit);
         self.ledger.reported = commit;
@@ -560,6 +562,7 @@ impl JobRunner {
     }
 
     /// Returns whether the store has nothing to check.
+    #[inline(never)]
     fn seal(&mut self, ranks: &[u32]) -> io::Result<bool> {
         let store = self.store.as_ref().expect("a store is opened before it is sealed").0.clone();
         store.admit(ranks);

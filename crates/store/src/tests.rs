@@ -2,6 +2,7 @@
 
 mod holes;
 mod parity;
+mod pieces;
 
 use std::collections::VecDeque;
 use std::path::Path;

@@ -148,6 +148,7 @@ impl Store {
 
     /// Frees the ranks of the starting commit that are no longer kept here, if they would take much of the room of the
     /// next commit. Call once their new keepers have sealed them, and before any cut.
+    #[inline(never)]
     pub(super) fn shed(&self, index: &mut IndexWriter, is_room_short: bool) -> io::Result<()> {
         let emptied = self.forget_surplus(is_room_short);
         for segments in emptied.chunks(emptied.len().div_ceil(SHEDDING_STEPS).max(1)) {

@@ -78,6 +78,7 @@ pub struct Agent<'a> {
 
 impl<'a> Agent<'a> {
     /// If a disk that is `retried` fails again, its machine stays left out.
+    #[inline(never)]
     pub fn new(
         fixtures: &'a mut Fixtures,
         queue: &'a mut EventQueue<Input>,
@@ -788,6 +789,7 @@ impl<'a> Agent<'a> {
         wait.saturating_sub(self.disk_thread.stall_detector.silence(self.born.elapsed()))
     }
 
+    #[inline(never)]
     fn finish(mut self, mut exit: Exit) -> Exit {
         self.pass = None;
         self.dismiss(match &exit {

@@ -140,6 +140,7 @@ impl Reception {
     }
 
     /// Serves a socket that has become ready.
+    #[inline(never)]
     pub fn serve(&mut self, token: usize, registry: &Registry, now: Duration) {
         // Registering again brings a new event for what has been left unread.
         let come_back = |stream: &mut _| registry.reregister(stream, Token(token), BOTH_WAYS);

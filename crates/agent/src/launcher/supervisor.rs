@@ -144,6 +144,7 @@ impl<'a> Supervisor<'a> {
         self.client.fill_from(requests, move |request| messages.send(Message::Request(request)).is_ok())
     }
 
+    #[inline(never)]
     fn call(&mut self, desk: Option<Whereabouts>) -> io::Result<()> {
         let Some(desk) = desk else {
             self.caller = None;

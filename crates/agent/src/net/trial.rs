@@ -156,6 +156,7 @@ impl TrialCalls {
     }
 
     /// Serves a socket that has become ready, if it is a call's.
+    #[inline(never)]
     pub fn serve(&mut self, endpoint: &Endpoint, token: usize, now: Duration) {
         let Some(call) = self.calls.get_mut(&token) else { return };
         let (target, outcome) = (call.target, call.advance(endpoint));

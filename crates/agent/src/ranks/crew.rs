@@ -128,6 +128,7 @@ impl Crew {
     }
 
     /// Given each rank's machine, and the place of its router there. Returns the links to other machines to open.
+    #[inline(never)]
     pub fn start_routers(&self, machine_of: &[u16], places: &[u16], machine: u16) -> io::Result<Vec<RouterCall>> {
         let placement =
             Placement::new(machine_of.iter().copied().zip(places.iter().copied().chain(std::iter::repeat(0))));

@@ -493,6 +493,7 @@ impl Session {
         Ok(())
     }
 
+    #[inline(never)]
     fn greet(&mut self, hello: ToAgent) -> io::Result<()> {
         let ToAgent::Hello { version, token, rank, fingerprint } = hello else {
             return Err(io::ErrorKind::InvalidData.into());

@@ -17,9 +17,9 @@ use super::spawn::{OWN_PROGRAM, program};
 
 /// Each thread of glibc keeps seven freed blocks of each of 64 small sizes. With the holes that they keep apart, those
 /// take half a MiB of an agent. Only the environment can confine that to the smallest, which are the most frequent.
-/// It also keeps 20 KiB of the stack of each thread that has ended.
+/// Its fast bins keep more holes apart, and it keeps 20 KiB of the stack of each thread that has ended.
 pub const SMALL_CACHES: (&str, &str) =
-    ("GLIBC_TUNABLES", "glibc.malloc.tcache_max=128:glibc.pthread.stack_cache_size=0");
+    ("GLIBC_TUNABLES", "glibc.malloc.tcache_max=128:glibc.malloc.mxfast=0:glibc.pthread.stack_cache_size=0");
 
 static TRIMMED: OnceLock<Trimmed> = OnceLock::new();
 

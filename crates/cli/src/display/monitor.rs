@@ -1,5 +1,6 @@
 //! A running job: a progress bar on a terminal, and plain lines in a log.
 
+use std::ops::RangeInclusive;
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
@@ -69,7 +70,7 @@ impl Monitor {
 
     /// Runs something that may print, with the bar out of its way.
     pub fn aside<T>(&self, action: impl FnOnce() -> T) -> T {
-        self.bar.suspend(action)
+        if self.bar.is_hidden() { action() } else { self.bar.suspend(action) }
     }
 
     pub fn show(&mut self, event: &Event) {
@@ -147,23 +148,30 @@ impl Monitor {
             self.course.note(self.launched.elapsed(), &progress);
             (share_done(&progress), self.course.time_left(), progress.terms)
         };
-        let (mut text, step) = (position(&Progress { terms, ..progress }), progress.step.map(step_text));
-        if let Some(rank) = self.holdup {
-            text += &format!(", waiting for rank {rank}");
-        }
         let left = left.filter(|_| self.holdup.is_none());
         let time_left = left.clone().map(|range| range.into_inner().into());
         self.shared_outlook.set(Some(hashferry_agent::Outlook { share_done: share, time_left }));
+        if !self.bar.is_hidden() || (self.place_in_log == 0 && self.last_line.elapsed() >= limits::LOG_PERIOD) {
+            self.show_progress(&Progress { terms, ..progress }, share, left);
+        }
+    }
+
+    fn show_progress(&mut self, progress: &Progress, share: f64, left: Option<RangeInclusive<Duration>>) {
+        let (mut text, step) = (position(progress), progress.step.map(step_text));
+        if let Some(rank) = self.holdup {
+            text += &format!(", waiting for rank {rank}");
+        }
         let left = left.map(|range| format!("{} left, ", time_left::text(&range)));
-        if self.last_line.elapsed() >= limits::LOG_PERIOD {
+        // Even a hidden bar would be laid out, with code that then stays resident.
+        if self.bar.is_hidden() {
             self.last_line = Instant::now();
-            let step = step.as_ref().map(|step| format!("; {step}")).unwrap_or_default();
-            self.log(format!("{:.0}%, {}{text}{step}", 100.0 * share, left.as_deref().unwrap_or_default()));
+            let step = step.map(|step| format!("; {step}")).unwrap_or_default();
+            return self.line(format!("{:.0}%, {}{text}{step}", 100.0 * share, left.unwrap_or_default()));
         }
         let has_estimate = left.is_some();
         let latest = left.map(|text| (text, Instant::now()));
         let earlier = std::mem::replace(&mut *self.estimate.lock().unwrap_or_else(PoisonError::into_inner), latest);
-        if has_estimate && earlier.is_none() && !self.bar.is_hidden() {
+        if has_estimate && earlier.is_none() {
             self.bar.enable_steady_tick(SILENCE / 8);
         }
         if step.is_some() && self.bar.prefix().is_empty() {

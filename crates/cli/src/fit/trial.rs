@@ -160,7 +160,7 @@ pub(super) fn counting_launch(
     setting: &Setting,
     options: &Options,
 ) -> Launch {
-    let count_bytes = job_bytes.min(hashferry_agent::Room::measure(1, 0, None).ranks_bytes);
+    let count_bytes = job_bytes.min(hashferry_agent::Room::measure([ranks, 1, 1], 0, None).ranks_bytes);
     let rank_bytes = (count_bytes / u64::from(ranks)).min(hashferry_agent::mappable_bytes().unwrap_or(u64::MAX));
     Launch {
         payload,

@@ -148,9 +148,10 @@ fn bad_addresses_and_requests_are_refused_and_idle_callers_shut_nobody_out() {
     let (scratch, port) = (Scratch::new(), Port::claim());
     let (address, command) = (format!("127.0.0.1:{port}"), "solve three-qubits.json -n 2 --points - --metrics");
     scratch.run(&format!("{command} 9464")).expect(2, &["write an address and a port"]);
-    let taken = TcpListener::bind(&address).unwrap();
-    scratch.run(&format!("{command} {address}")).expect(2, &["--metrics: cannot listen on", "in use"]);
-    drop(taken);
+    let taken = TcpListener::bind("127.0.0.1:0").unwrap();
+    scratch
+        .run(&format!("{command} {}", taken.local_addr().unwrap()))
+        .expect(2, &["--metrics: cannot listen on", "in use"]);
 
     let mut run = scratch.start(&format!("{command} {address}"));
     run.next_json();

@@ -25,6 +25,7 @@ impl Scene<'_> {
     }
 
     /// `last_finish` is when a rank was last heard to have finished.
+    #[inline(never)]
     pub(super) fn deadlock(&self, last_finish: Duration) -> Option<Culprit> {
         let timeout = self.config.timeout;
         let finished = || self.finished().filter(|_| self.now - last_finish >= timeout);

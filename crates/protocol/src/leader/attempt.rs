@@ -366,6 +366,7 @@ impl Attempt {
     }
 
     /// The phase that follows, if every member has finished this one.
+    #[inline(never)]
     fn advance(
         &mut self,
         membership: &Membership,

@@ -397,6 +397,7 @@ impl Leader {
     }
 
     /// Counts a failed attempt, and returns whether it was the last.
+    #[inline(never)]
     fn suffer(&mut self, setback: Setback, now: Duration) -> bool {
         let last_commit = self.attempt.as_ref().zip(self.directive.commits.committed);
         let may_repeat = setback.is_crash && last_commit.is_some_and(|(attempt, point)| !attempt.is_surely_new(point));
@@ -446,6 +447,7 @@ impl Leader {
         Error::new(ErrorKind::Resumable, message)
     }
 
+    #[inline(never)]
     fn begin(&mut self, mut attempt: Attempt, serial: u64, now: Duration) {
         self.refuse_leavers_among(&attempt.members, now);
         (self.restarts_before, self.unmet_request) = (self.restarts(), None);

@@ -250,6 +250,7 @@ impl Switch {
     }
 
     /// A rank has left. Once its ring is drained, whoever still needs it is told. Returns whether this was news.
+    #[inline(never)]
     pub fn note_departure(&mut self, port: usize, is_drained: bool) -> io::Result<bool> {
         let is_drained = is_drained && !self.intakes[port].is_waiting_for_credit();
         let presence = if is_drained { Presence::Gone } else { Presence::Leaving };

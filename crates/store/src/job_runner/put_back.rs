@@ -23,6 +23,7 @@ pub(super) struct Held {
 }
 
 impl Held {
+    #[inline(never)]
     pub fn keep_only(&mut self, surveyed: &Inventory) {
         let covered = surveyed.covers.iter().flat_map(Cover::streams);
         let extents = surveyed.parts.values().chain(covered).flat_map(Streams::values).flatten();

@@ -14,6 +14,7 @@ use crate::agent::input::Input;
 use crate::net::Stocking;
 
 impl Agent<'_> {
+    #[inline(never)]
     pub(super) fn begin_pass(&mut self, number: u64, epoch: Epoch, wants: Wants) {
         let (life, inbox) = (self.endpoint.me.life, self.fixtures.inbox.clone());
         let (free_bytes, sharers) = (self.fixtures.free_bytes.clone(), disk_sharers(&self.fixtures.site));

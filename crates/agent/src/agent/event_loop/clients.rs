@@ -26,6 +26,7 @@ impl Agent<'_> {
     }
 
     /// A client that is lost here calls again.
+    #[inline(never)]
     pub(super) fn admit_client(&mut self, greeting: &Greeting, stream: TcpStream, now: Duration) {
         let (site, registry) = (&self.fixtures.site, self.queue.registry());
         let is_launcher = self.config.has_reader

@@ -93,6 +93,7 @@ impl Check {
     }
 
     /// What a rank's cut must add to its annex: all that no cut of this host up to that safe point holds.
+    #[inline(never)]
     pub fn annex(&self, rank: u32, safe_point: u64, stored_bytes: u64) -> Result<Vec<u8>, Error> {
         let (state, mut annex) =
             (&mut *self.state(), if stored_bytes == 0 { stored::HEADING.into() } else { Vec::new() });

@@ -275,6 +275,7 @@ impl Check {
     }
 
     /// A rank has joined, and waits for the start.
+    #[inline(never)]
     pub fn note_ready(&self, pid: u32, rank: u32) -> Result<(), Error> {
         let state = &mut *self.state();
         self.list_inputs_once(state)?;
@@ -320,6 +321,7 @@ impl Check {
     }
 
     /// A rank has finished. Its result may rest on what it has read since the last vote.
+    #[inline(never)]
     pub fn note_done(&self, rank: u32) -> Result<(), Error> {
         let mut state = self.state();
         self.note_progress(&mut state, rank)?;

@@ -15,6 +15,7 @@ use crate::error::Result;
 use crate::input;
 
 /// Names the bytes of a regular file. Standard input may be shared with another task, and does not count.
+#[inline(never)] // Its 64 KiB of stack would stay in the frame of a whole launch.
 pub fn digest_of(path: &Path, timeout: Duration) -> Option<u64> {
     let _watch = input::is_named_file(path, timeout).then(|| input::watch(path, timeout))?;
     let hash = blake3::Hasher::new().update_reader(DiskWatch::noting_life(File::open(path).ok()?)).ok()?.finalize();

@@ -107,7 +107,7 @@ fn known_issue_the_frames_for_a_late_rank_fit_it_on_a_large_host() {
     send_to_a_late_rank("deadlocks::known_issue_the_frames_for_a_late_rank_fit_it_on_a_large_host", 64 << 20, 600);
 }
 
-/// A host's memory, and what it sets aside for its agent: 16 MiB, and 1/64 for frames.
+/// A host's memory, and what its agent may hold: 8 MiB of its own, and 8 MiB and 1/64 for frames.
 const SMALL_HOST_KIB: [u64; 2] = [500 << 10, (16 << 10) + (500 << 10) / 64];
 
 /// With 32 KiB from each sender in each router, the agent would hold over 40 MiB.
