@@ -1,4 +1,4 @@
-//! What a propagator is at, for the progress display. Nothing else may depend on it.
+//! What a propagator is at, for the progress display and the pace of saves. No answer may depend on it.
 
 use serde::{Deserialize, Serialize};
 
@@ -42,11 +42,14 @@ pub struct Step {
     pub lost: Option<f32>,
     /// The latest value that was found, at a stop or at a point.
     pub value: Option<f64>,
+    /// The time that the build under way has taken, in all attempts, and what it is expected to take yet with its pruning.
+    #[serde(default)]
+    pub build_seconds: Option<[f32; 2]>,
 }
 
 impl Step {
     /// What it takes on the board.
-    pub(crate) const WORDS: usize = 5;
+    pub(crate) const WORDS: usize = 6;
 
     /// That of two groups of ranks together: where the rearmost is, and what both have lost.
     pub fn merge(self, other: Self) -> Self {
@@ -59,16 +62,18 @@ impl Step {
     pub(crate) fn encode(self) -> [u64; Self::WORDS] {
         let join = |low: u32, high: u32| u64::from(low) | u64::from(high) << 32;
         let head = (self.task as u32 + 1) | u32::from(self.points_at_once) << 8 | u32::from(self.rung) << 16;
+        let [spent, left] = self.build_seconds.unwrap_or([f32::NAN; 2]).map(f32::to_bits);
         [
             join(head, self.done),
             join(self.total, self.lost.unwrap_or(f32::NAN).to_bits()),
             join(self.points_done, self.points),
             self.pairs,
             self.value.unwrap_or(f64::NAN).to_bits(),
+            join(spent, left),
         ]
     }
 
-    pub(crate) fn decode([head, sizes, points, pairs, value]: [u64; Self::WORDS]) -> Option<Self> {
+    pub(crate) fn decode([head, sizes, points, pairs, value, seconds]: [u64; Self::WORDS]) -> Option<Self> {
         let tasks = [Task::Build, Task::Pruning, Task::Evaluation, Task::Errors, Task::Propagation];
         let high = |word: u64| (word >> 32) as u32;
         Some(Self {
@@ -82,6 +87,8 @@ impl Step {
             pairs,
             lost: Some(f32::from_bits(high(sizes))).filter(|lost| lost.is_finite()),
             value: Some(f64::from_bits(value)).filter(|value| value.is_finite()),
+            build_seconds: Some([seconds as u32, high(seconds)].map(f32::from_bits))
+                .filter(|both| both.iter().all(|seconds| (0.0..f32::INFINITY).contains(seconds))),
         })
     }
 }

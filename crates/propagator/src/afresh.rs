@@ -324,8 +324,7 @@ impl<A: Algebra> Propagator<A> {
             self.pass_gates(world, None, point, (0, stops))
         });
         if matches!(passed, Err(Error::Budget(_))) && world.is_on_trial() {
-            let done = self.state.afresh.run.as_ref().map_or(0, |(_, build)| build.gates_done());
-            return Err(self.growth.refusal(done as f64 / gates.max(1) as f64));
+            return Err(self.state.growth.refusal(world));
         }
         passed?;
         let (position, _) = self.state.afresh.run.as_mut().expect("it has passed the gates");
@@ -604,7 +603,7 @@ impl<A: Algebra> Propagator<A> {
                     gauge.truncation(world, build)?;
                 }
                 position.seconds += std::mem::replace(&mut self.clock, Instant::now()).elapsed().as_secs_f64();
-                self.growth.note(world, build.gates_done() as f64 / gates as f64);
+                self.state.growth.note(world, build.gates_done() as f64 / gates as f64, build.pairs());
                 let lost = gauge.lost(build.losses());
                 self.show_propagation(world, gates, lost);
                 self.safe_point(world)?;

@@ -56,7 +56,6 @@ use self::earlier::Names;
 pub use self::errors::{Accuracy, ErrorMode, Errors, LEAST_KEPT, MOST_GROWTH, Norms, is_stale};
 use self::errors::{Estimator, Findings};
 pub use self::estimate::{Estimate, Verdict};
-use self::growth::Growth;
 pub use self::growth::expected_growth;
 pub use self::ladder::{Ladder, LadderBound, NEEDS_GIVEN_MEMORY, Rung};
 pub use self::limits::{BLOCK_TERMS, MOST_POINTS, keeps_faint_terms};
@@ -99,7 +98,6 @@ pub struct Propagator<A> {
     pace: Pace,
     /// How many points shared the last pass of this attempt, or 0.
     last_lanes: usize,
-    growth: Growth,
     showing: Showing,
     retracing: Retracing,
     /// The program has been given stored results that were then dropped.
@@ -166,7 +164,6 @@ impl<A: Algebra> Propagator<A> {
             restored_bytes,
             pace: Pace::default(),
             last_lanes: 0,
-            growth: Growth::default(),
             showing: Showing::default(),
             retracing: Retracing::default(),
             has_stale_results: false,
@@ -305,17 +302,15 @@ impl<A: Algebra> Propagator<A> {
         if world.is_resumed() && !self.is_built() {
             world.budget().shed_finished_code();
         }
-        let mut done = 0.0;
         while !self.is_built() {
             if !keeps_terms {
                 self.state.afresh.drop_terms();
             }
             let work = engine::all_or_fail(world, "a build", |world| self.step(world));
-            done = match work.and_then(|work| self.pass_in_build(world, work).map(|()| work)) {
-                Err(Error::Budget(_)) if world.is_on_trial() => return Err(self.growth.refusal(done / BUILD_WORK)),
-                work => work?,
-            };
-            self.growth.note(world, (done / BUILD_WORK).min(1.0));
+            match work.and_then(|work| self.pass_in_build(world, work)) {
+                Err(Error::Budget(_)) if world.is_on_trial() => return Err(self.state.growth.refusal(world)),
+                passed => passed?,
+            }
         }
         Ok(())
     }

@@ -44,7 +44,27 @@ impl<A: Algebra> Propagator<A> {
             _ => (Task::Build, 0, gates, 0, 0),
         };
         let (done, total, points_at_once) = (narrow(done), narrow(total), lanes as u8);
-        self.show_recorded(world, work, Step { task, done, total, pairs, points_at_once, ..self.among_points(world) });
+        let build_seconds = self.time_build(world).map(|both| both.map(|seconds| seconds as f32));
+        let step = Step { task, done, total, pairs, points_at_once, build_seconds, ..self.among_points(world) };
+        self.show_recorded(world, work, step);
+    }
+
+    /// What a build that is under way, or has just ended, has taken in all attempts, and what it has left.
+    fn time_build(&mut self, world: &World) -> Option<[f64; 2]> {
+        let (growth, progress) = (&mut self.state.growth, self.state.progress);
+        match &self.state.phase {
+            Phase::Building(build) => {
+                growth.note(world, build.gates_done() as f64 / self.circuit.gate_count().max(1) as f64, build.pairs());
+                Some([progress.seconds, growth.left_of_build(progress.seconds)])
+            }
+            Phase::Pruning(prune) => {
+                Some([progress.seconds, growth.left_of_pruning(progress.seconds, prune.visits_left())])
+            }
+            Phase::Ready(_, pass) if pass.replay.progress().is_none() && self.evaluations[0] == 0 => {
+                progress.summary.map(|summary| [summary.seconds, 0.0])
+            }
+            _ => None,
+        }
     }
 
     /// Shows that `done` of the last pass's `points` have their errors.
@@ -69,6 +89,7 @@ impl<A: Algebra> Propagator<A> {
             pairs: build.pairs(),
             lost: Some(lost as f32),
             value: values.last().copied().or(self.showing.value),
+            build_seconds: None,
         };
         engine::show_step(world, build.own_terms() as u64, [build.gates_done() as u64, gates as u64], step);
     }

@@ -10,6 +10,7 @@ use super::afresh::{self, Afresh};
 use super::build::Build;
 use super::earlier::{self, Heritage};
 use super::errors::{Estimating, Findings};
+use super::growth::Growth;
 use super::ladder::Climbing;
 use super::log::Log;
 use super::pass::Pass;
@@ -85,6 +86,7 @@ pub struct State {
     /// This attempt goes on from a commit, at this P or at another, and so has not seen all of the work.
     pub has_earlier_start: bool,
     pub findings: Findings,
+    pub growth: Growth,
     pub estimating: Option<Estimating>,
     pub log: Log,
     pub summaries: Summaries,
@@ -120,6 +122,7 @@ impl State {
         self.save_results(save);
         self.afresh.save_terms(save);
         self.resizes.save(Resizes::OF_BUILD, save);
+        self.growth.save(save);
         if (self.is_serving || self.is_build_spare) && !self.afresh.has_resized_terms() {
             let lent_bytes = if let Phase::Ready(_, pass) = &self.phase { pass.replay.lent_bytes } else { 0 };
             Spare::save(save, self.budget.used_bytes() + lent_bytes, self.is_build_spare);
@@ -181,6 +184,7 @@ impl State {
             resizes: Resizes::default(),
             has_earlier_start,
             findings: Findings::default(),
+            growth: Growth::restore(world)?,
             estimating: None,
             log: Log::restore(world, circuit, heritage)?,
             summaries: Summaries::restore(world)?,

@@ -11,14 +11,13 @@ use hashferry_control::{Step, Task};
 
 use super::time_left::{LEAST_SECONDS, SHORTEST, TERMS_DRIFT};
 
-/// What the pruning and one evaluation usually take, against the build. Points that share a pass take a quarter.
-const PRUNING_PER_BUILD: f64 = 0.4;
-const EVALUATION_PER_BUILD: f64 = 0.12;
+/// What one evaluation usually takes, against the build and its pruning. Points that share a pass take a quarter.
+const EVALUATION_PER_BUILD: f64 = 0.085;
 
-/// With more pairs than this for each term, both take longer.
+/// With more pairs than this for each term, the pruning and the evaluations take longer.
 const USUAL_PAIRS_PER_TERM: f64 = 50.0;
 
-/// Those guesses count as much as having timed this share of the task.
+/// That guess counts as much as having timed this share of the task.
 const GUESS_WEIGHT: f64 = 0.5;
 
 /// The usual share of an evaluation that goes to its errors.
@@ -45,6 +44,12 @@ const LEAST_DONE: f64 = 0.3;
 /// The range goes this factor either way: once whole points have been timed, and before.
 const TIMED_MARGIN: f64 = 2.0;
 const GUESSED_MARGIN: f64 = 2.5;
+
+/// The same for a build that has yet to pass that share of its gates.
+const EARLY_MARGIN: f64 = 4.0;
+
+/// A build gives no time before this share of it is thought to be done.
+const LEAST_BUILT: f64 = 0.05;
 
 #[derive(Clone, Copy, Default)]
 struct Sight {
@@ -96,9 +101,13 @@ impl Outlook {
             Some(last) if last.points_done == step.points_done && is_same_task(last.task, step.task) => {}
             Some(_) => self.begin_task(now, step),
         }
-        self.last = Some(step);
+        let is_new_count = self.last.replace(step).is_none_or(|last| last.build_seconds != step.build_seconds);
         self.keep(now);
-        self.left = self.timed_points(now, step).or_else(|| self.guess(now, step));
+        self.left = match step.build_seconds {
+            Some(seconds) => self.follow_build(now, step, seconds.map(f64::from), is_new_count),
+            None if step.task <= Task::Pruning => self.left.filter(|_| step.task == Task::Pruning),
+            None => self.timed_points(now, step).or_else(|| self.guess(now, step)),
+        };
         if let Some(left) = self.left {
             let spent = now.seconds - self.start.seconds;
             let share = self.start.done + (1.0 - self.start.done) * spent / (spent + left.seconds);
@@ -134,6 +143,7 @@ impl Outlook {
             self.task_start = now;
             most.min(match step.task {
                 Task::Propagation => among_points(now.done),
+                Task::Build | Task::Pruning if step.build_seconds.is_some() => 0.0,
                 _ => progress.work_done as f64 / progress.work_total.max(1) as f64,
             })
         } else {
@@ -145,9 +155,6 @@ impl Outlook {
 
     fn begin_task(&mut self, now: Sight, step: Step) {
         let seconds = now.seconds - UNSEEN_SECONDS;
-        if self.last.is_some_and(|last| last.task == Task::Build) && self.task_start.done < 1.0 - LEAST_DONE {
-            self.build_seconds = Some((seconds - self.task_start.seconds).max(0.0) / (1.0 - self.task_start.done));
-        }
         self.task_start = Sight { seconds, ..Sight::default() };
         self.sights = [self.task_start].into();
         if step.task > Task::Pruning {
@@ -173,6 +180,21 @@ impl Outlook {
         }
     }
 
+    /// By the ranks' own reckoning, which their commits hold. So the time before a restart counts too.
+    fn follow_build(&mut self, now: Sight, step: Step, [spent, left]: [f64; 2], is_new_count: bool) -> Option<Left> {
+        if is_new_count {
+            self.start = Sight { seconds: now.seconds - spent, ..Sight::default() };
+        }
+        let whole = spent + left;
+        self.build_seconds = Some(whole);
+        let points = whole * evaluations_per_build(points_left(step)[1]);
+        // An evaluation can take next to nothing or half of the build, so a time must not rest on many that were never seen.
+        let is_usual = points <= whole && step.pairs as f64 <= USUAL_PAIRS_PER_TERM * now.terms;
+        let margin = if step.task == Task::Build && now.done < LEAST_DONE { EARLY_MARGIN } else { GUESSED_MARGIN };
+        let margin = (is_usual && spent >= LEAST_BUILT * whole).then_some(margin);
+        (whole > 0.0).then_some(Left { seconds: left + points, margin })
+    }
+
     /// By the points that were seen from start to end, if any.
     fn timed_points(&self, now: Sight, step: Step) -> Option<Left> {
         let [first, latest] = self.point_starts.filter(|[first, latest]| latest.1 > first.1)?;
@@ -183,7 +205,7 @@ impl Outlook {
         Some(Left { seconds, margin: (!is_overdue).then_some(TIMED_MARGIN) })
     }
 
-    /// By the task under way, and by what usually follows it.
+    /// By the evaluation or the propagation under way.
     fn guess(&self, now: Sight, step: Step) -> Option<Left> {
         let (spent, seen) = (now.seconds - self.task_start.seconds, now.done - self.task_start.done);
         let [under_way, later] = points_left(step);
@@ -193,29 +215,18 @@ impl Outlook {
         };
         let then = *self.sights.front()?;
         let (own, is_growing) = match step.task {
-            Task::Build | Task::Propagation => (gates_left(then, now)?, then.terms < (1.0 - TERMS_DRIFT) * now.terms),
-            Task::Pruning => (evenly(PRUNING_PER_BUILD)?, false),
-            Task::Evaluation | Task::Errors => (evenly(evaluations_per_build(under_way))?, false),
+            Task::Propagation => (gates_left(then, now)?, then.terms < (1.0 - TERMS_DRIFT) * now.terms),
+            _ => (evenly(evaluations_per_build(under_way))?, false),
         };
         let whole = (spent + own) / (1.0 - self.task_start.done);
-        let (pruning, points) = match step.task {
-            Task::Build => (whole * PRUNING_PER_BUILD, whole * evaluations_per_build(later)),
-            Task::Pruning => {
-                (0.0, self.build_seconds.unwrap_or(0.0).max(whole / PRUNING_PER_BUILD) * evaluations_per_build(later))
-            }
+        let points = match step.task {
             // Its first gates say less than the end of the one in which the job was resumed.
-            Task::Propagation => (0.0, whole.max(self.task_start.seconds - self.start.seconds) * later),
-            _ => (0.0, whole * later / under_way.max(1.0)),
+            Task::Propagation => whole.max(self.task_start.seconds - self.start.seconds) * later,
+            _ => whole * later / under_way.max(1.0),
         };
-        // An evaluation can take next to nothing or half of the build, so a time must not rest on many that were never seen.
-        let knows_the_rest = match step.task {
-            Task::Build => points <= whole && step.pairs as f64 <= USUAL_PAIRS_PER_TERM * now.terms,
-            Task::Pruning => points <= whole,
-            Task::Evaluation | Task::Errors => later <= 2.0 * under_way,
-            Task::Propagation => true,
-        };
+        let knows_the_rest = step.task == Task::Propagation || later <= 2.0 * under_way;
         let is_sure = !is_growing && seen >= LEAST_DONE && knows_the_rest;
-        let left = Left { seconds: own + pruning + points, margin: is_sure.then_some(GUESSED_MARGIN) };
+        let left = Left { seconds: own + points, margin: is_sure.then_some(GUESSED_MARGIN) };
         left.seconds.is_finite().then_some(left)
     }
 }
@@ -346,6 +357,22 @@ mod tests {
         };
         assert!(follow(Outlook::default(), 0, |passed| (state(passed), 1e6)).1 > 480);
         assert_eq!(follow(Outlook::default(), 0, |passed| (Step { rung: 2, ..state(passed) }, 1e6)).1, 0);
+    }
+
+    #[test]
+    fn a_build_has_the_same_share_and_time_after_a_restart_and_in_a_new_launch() {
+        let state = |passed: f64| {
+            let build_seconds = Some([passed, 1.0 - passed].map(|share| 920.0 * share as f32));
+            (Step { build_seconds, ..step(Task::Build, passed * passed, [0, 1]) }, 1e8 * passed)
+        };
+        for (mut outlook, launched) in
+            [(Outlook::default(), 0), (Outlook::default().resumed(), 0), (Outlook::default(), 440)]
+        {
+            let ((step, terms), time) = (state(0.5), Duration::from_secs(460 - launched));
+            outlook.note(time, &Progress { terms: terms as u64, ..Progress::default() }, step);
+            assert!((outlook.share() - 0.46).abs() < 0.01, "{}", outlook.share());
+            assert!(outlook.time_left().unwrap().contains(&Duration::from_secs(540)));
+        }
     }
 
     #[test]

@@ -20,11 +20,14 @@ pub fn expected_bytes(setting: &Setting, outgrown_bytes: u64, factor: f64) -> u6
     floor_bytes.saturating_add((factor * (outgrown_bytes - floor_bytes) as f64) as u64)
 }
 
-/// The last lines of a refusal. The count had `outgrown_bytes` for each process, and was growing to `factor` times that.
-pub fn estimated(setting: &Setting, outgrown_bytes: u64, factor: f64) -> String {
+/// The last lines of a refusal. The count had `outgrown_bytes` for each process, and was growing to `factor` times that, or to
+/// `most`.
+pub fn estimated(setting: &Setting, outgrown_bytes: u64, [factor, most]: [f64; 2]) -> String {
     let (floor_bytes, need_bytes) =
         (floor_bytes(setting, outgrown_bytes) as f64, expected_bytes(setting, outgrown_bytes, factor));
     let (terms_bytes, budget) = (need_bytes as f64 - floor_bytes, need_bytes.div_ceil(ByteSize::mib(1).0));
+    let largest = expected_bytes(setting, outgrown_bytes, most).div_ceil(ByteSize::mib(1).0);
+    let range = if largest > budget { format!(", or up to {largest}MiB") } else { String::new() };
     let excess = terms_bytes / (setting.budget_bytes() as f64 - floor_bytes).min(outgrown_bytes as f64 - floor_bytes);
     let [larger, more] =
         if setting.is_machine_bound() { [", on machines that have as much", ", on more machines"] } else { [""; 2] };
@@ -37,7 +40,7 @@ pub fn estimated(setting: &Setting, outgrown_bytes: u64, factor: f64) -> String 
         None => "not known".into(),
     };
     format!(
-        "the smallest budget that would do: about --memory {budget}MiB{larger}; `plan` with as much counts it\n  \
+        "the smallest budget that would do: about --memory {budget}MiB{range}{larger}; `plan` with as much counts it\n  \
          the smallest P that would do: {processes}\n  \
          the finest min_coefficient that would do: {cut_off}; `solve --fit` finds it"
     )

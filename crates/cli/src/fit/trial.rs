@@ -84,7 +84,7 @@ impl Admission {
     fn hosts_needed(&self, cause: &str) -> String {
         let (setting, workers) = (&self.setting, self.setting.workers);
         let known_bytes = Fit::new(&self.sizer, self.count.as_ref(), setting).prediction.peak_bytes();
-        let expected = |factor| remedies::expected_bytes(setting, setting.budget_bytes(), factor);
+        let expected = |[factor, _]: [f64; 2]| remedies::expected_bytes(setting, setting.budget_bytes(), factor);
         let need_bytes = hashferry::expected_growth(cause).map_or(known_bytes, expected);
         match setting.workers_for(need_bytes) {
             Some(needed) if needed > workers => {

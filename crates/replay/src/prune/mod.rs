@@ -191,6 +191,11 @@ impl Prune {
         if self.is_done() { 0 } else { self.record.last().end_gate as usize }
     }
 
+    /// This rank's visits in those stages.
+    pub fn visits_left(&self) -> u64 {
+        self.record.visits()
+    }
+
     /// With the most entries that this rank has in one of its rounds.
     pub fn into_plan(self) -> Result<(Plan, u64)> {
         // A round of both passes holds its values and its lanes once more.

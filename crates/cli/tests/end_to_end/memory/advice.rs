@@ -21,8 +21,7 @@ fn scratch_with(job: &Value) -> Scratch {
 }
 
 #[test]
-#[should_panic = "the estimate has changed"]
-fn known_issue_a_resumed_count_estimates_what_an_unbroken_one_does() {
+fn a_resumed_count_estimates_what_an_unbroken_one_does() {
     let scratch = Scratch::new();
     scratch.write("job.json", scratch.run("example ising-10m").stdout);
     let options = |mib: u64, folder| format!("--memory {mib}MiB --commit-every 1 --dir {folder}");
