@@ -448,7 +448,7 @@ impl Attempt {
             (Phase::Prepare(sources), Stage::Adopted) => {
                 (work.found, work.findings) = Default::default();
                 self.plan_rebuilds(config, &directive.rebuilds);
-                self.prepare(config, sources, directive.catch_up.as_deref())
+                self.prepare(config, sources, directive)
             }
             (Phase::Welcome { .. }, Stage::Prepared | Stage::Enrolled) if self.must_shed => {
                 Job::Shed { is_room_short: self.is_room_short(config) }
@@ -488,9 +488,9 @@ impl Attempt {
 
     /// Plans the fetches, and returns the job that opens the store.
     #[inline(never)]
-    fn prepare(&mut self, config: &Config, sources: &[u16], catch_up: Option<&CatchUp>) -> Job {
+    fn prepare(&mut self, config: &Config, sources: &[u16], directive: &Directive) -> Job {
         // A late copy would send those again.
-        let stocked = catch_up.map(CatchUp::sources).unwrap_or_default();
+        let stocked = directive.catch_up.as_deref().map(CatchUp::sources).unwrap_or_default();
         let recorded = self.surveying.map_or(0, |commit| commit.processes);
         let save = self.save.filter(|_| sources.len() > recorded as usize).map(|at| {
             let (has_copies, read) = (recorded != at.processes, self.layout.ranks_read_by(config.machine, recorded));
@@ -498,7 +498,9 @@ impl Attempt {
         });
         let mut stands_in = false;
         for (rank, &source) in (0u32..).zip(sources) {
-            if rank < recorded && !stocked.contains_key(&rank) && self.may_copy_late(config, rank, source) {
+            let is_late =
+                || directive.late_ranks.binary_search(&rank).is_ok() || self.may_copy_late(config, rank, source);
+            if rank < recorded && !stocked.contains_key(&rank) && is_late() {
                 stands_in |= source == config.machine;
                 if self.layout.machine_of[rank as usize] != config.machine {
                     continue;

@@ -188,6 +188,8 @@ pub struct Directive {
     pub rebuilds: Arc<Vec<Rebuild>>,
     /// A save whose parity has given wrong bytes.
     pub spoilt_save: Option<Commit>,
+    /// The ranks whose buddies get them only once they run, until the members have fetched all else. In order.
+    pub late_ranks: Arc<Vec<u32>>,
     pub catch_up: Option<Arc<CatchUp>>,
     /// The agents that have yet to catch up, and are members only if the job needs them.
     pub behind: BTreeSet<Ident>,

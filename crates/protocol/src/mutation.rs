@@ -33,6 +33,8 @@ pub enum Mutation {
     PairNeighbours,
     /// Take in a machine that returns before it has caught up.
     ReturnEarly,
+    /// Start on a longer list though some rank has only one copy.
+    CopyOnlyCopiesLate,
     /// Vote before the copies that were taken on trust have been read.
     VoteUnchecked,
     /// Give up copies before the others have read theirs.

@@ -12,7 +12,7 @@ use super::returns::{self, Change, Returns};
 use super::slow::Relief;
 use super::stop::{self, Stop};
 use super::survey::{self, Beside, Judgement};
-use super::{covers, stake, summary};
+use super::{covers, late_copies, stake, summary};
 use crate::agreement::Agreement;
 use crate::blame::{self, Diagnosis, Finding, Scene};
 use crate::bounds::{ASSUMED_BYTES_PER_SECOND, REPEATED_SAFE_POINTS, RESTART_PASSES, stop_patience};
@@ -446,7 +446,7 @@ impl Attempt {
             Phase::Prepare(_) | Phase::Enrol
                 if have(if self.has_newcomers { Stage::Enrolled } else { Stage::Prepared }) =>
             {
-                directive.rebuilds = Arc::default();
+                (directive.rebuilds, directive.late_ranks) = Default::default();
                 Phase::Welcome { has_committed: directive.experience.has_committed }
             }
             Phase::Welcome { .. } if have(Stage::Welcomed) && crews_are(CrewStage::Ready) => {
@@ -614,6 +614,7 @@ impl Attempt {
                 self.take_up_loans(&sources, &mut directive.notices);
                 self.sources = Arc::new(sources);
                 self.relief.note_survey(&self.layout, works);
+                directive.late_ranks = Arc::new(late_copies::choose(&self.config, &self.layout, commit, works));
                 self.tell_loss(Some(commit), directive);
                 let resize = self.save.filter(|new| new.processes != commit.processes);
                 Ok(Phase::Adopt(Arc::new(Adoption { provisional: resize, ..self.adoption(Some(commit), works) })))

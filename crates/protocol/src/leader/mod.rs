@@ -6,6 +6,7 @@ mod covers;
 mod going_back;
 mod holdups;
 mod joins;
+mod late_copies;
 mod leaving;
 mod loans;
 mod racks;
@@ -252,7 +253,7 @@ impl Leader {
         let directive = &mut self.directive;
         (directive.epoch, directive.phase, directive.commits) = (None, Phase::Gather, Commits::default());
         (directive.waiting, directive.notices, directive.waits) = (None, Vec::new(), Vec::new());
-        (directive.list, directive.rebuilds) = Default::default();
+        (directive.list, directive.rebuilds, directive.late_ranks) = Default::default();
         self.put_on_trial(0);
     }
 

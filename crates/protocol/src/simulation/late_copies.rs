@@ -1,7 +1,8 @@
-//! A take-over that starts before the heirs' buddies have the lost machine's ranks.
+//! A take-over, or a launch on a longer list, that starts before the new buddies have their ranks.
 
 use super::rules::running;
 use super::world::{TIMEOUT, World, millis};
+use crate::mutation::{Mutation, plant};
 
 const MACHINES: u16 = 8;
 const LOST: u16 = 7;
@@ -69,6 +70,59 @@ fn any_rack_may_follow_a_lost_machine_though_each_knows_only_its_own_rack() {
         (0..12).filter(|machine| RACKS[usize::from(*machine)] == rack).for_each(|machine| world.destroy(machine));
         world.commit_more(2);
     }
+}
+
+/// Returns at the moment when the job resumes on twice the machines. `wiped` has lost its disk before that launch.
+fn grown(seed: u64, wiped: Option<u16>) -> World {
+    let mut world = running(6, |world| {
+        world.rng.seed(seed);
+        (world.config.processes, world.config.max_restarts) = (24, 5);
+    });
+    world.black_out();
+    wiped.into_iter().for_each(|machine| world.destroy(machine));
+    world.set_machines(12);
+    world.boot_all();
+    let launched_at = world.now;
+    assert!(world.run_until(5 * TIMEOUT, |world| world.has_copies_since(launched_at)).unwrap());
+    world
+}
+
+#[test]
+fn an_added_machine_has_fetched_only_the_ranks_that_it_runs_when_the_job_resumes() {
+    let mut world = grown(1, None);
+    for machine in 6..12 {
+        let crew = world.agent(machine).unwrap().crew.as_ref().unwrap();
+        let held = (0..24).filter(|rank| crew.store.as_ref().unwrap().resume(*rank, false).is_some());
+        assert_eq!(Vec::from_iter(held), crew.layout.ranks_of(machine));
+    }
+    world.commit_more(2);
+    world.destroy(0);
+    world.succeed(Some(0));
+}
+
+fn outlives_a_loss_as_it_resumes(wiped: Option<u16>, second: u16, delay: u64) -> bool {
+    let mut world = grown(delay, wiped);
+    world.wait(millis(delay)).unwrap();
+    world.destroy(second);
+    world.boot_all();
+    matches!(world.verdict(), Ok(Ok(outcome)) if outcome.resumed_from_round >= 8)
+}
+
+#[test]
+fn any_machine_of_a_longer_list_may_be_destroyed_once_the_job_has_resumed() {
+    for (wiped, second) in [None, Some(3)].into_iter().flat_map(|wiped| (0..12).map(move |second| (wiped, second))) {
+        for delay in [0, 100, 1000] {
+            assert!(outlives_a_loss_as_it_resumes(wiped, second, delay), "{wiped:?}, {second} after {delay} ms");
+        }
+    }
+}
+
+#[test]
+fn resuming_there_on_an_only_copy_is_caught() {
+    plant(Some(Mutation::CopyOnlyCopiesLate));
+    let has_outlived = outlives_a_loss_as_it_resumes(Some(3), 0, 0);
+    plant(None);
+    assert!(!has_outlived);
 }
 
 #[test]
