@@ -21,8 +21,6 @@ RACES = {
     "a_fault_turns_a_refusal_into_acceptance",
     "a_job_that_is_hit_often_crawls",
     "a_job_that_is_hit_often_gives_up",
-    "fewer_hosts_fill_a_tight_disk",
-    "growth_after_a_take_over_fills_a_disk",
     "prediction_refuses_a_job_that_would_fit",
     "the_leader_grows_with_the_machines",
 }

@@ -47,8 +47,8 @@ pub use folder::{committed_size, glance, status};
 pub use hashferry_control::{Blocking, make_durable, write_whole};
 pub use hashferry_protocol::{
     Absence, Activity, Answers, Application, Arrangement, AwayHost, Busyness, Changes, Culprit, Error, ErrorKind,
-    Event, Fault, Fill, HostList, HostView, Intake, Outcome, Outlook, Overview, Pace, Progress, Rebuild, Role, State,
-    Status,
+    Event, Fault, Fill, HostList, HostView, Intake, Outcome, Outlook, Overview, Pace, Progress, Rebuild, Role, Shares,
+    State, Status,
 };
 pub use identity::{Inputs, TRACER_ROLE, serve_tracer, watch};
 pub use launch::{Entrance, Hosts, Launch, Placement, Reckoning, SharedOutlook};

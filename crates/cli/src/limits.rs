@@ -38,6 +38,11 @@ pub const COMMITS_ON_DISK: u64 = 2;
 /// Even on a tight disk, files keep a little garbage, and there is an index beside them.
 pub const COMMIT_PER_GARBAGE: u64 = 8;
 
+/// An agent learns of its disk's room once a second, and keeps this much free for each core that writes. So only a job that is far
+/// larger can be left to skip the cuts that have no room. Its first commit takes as much again.
+pub const UNFORESEEN_DISK_BYTES: u64 = 64 << 20;
+pub const MOST_WRITING_CORES: u64 = 16;
+
 /// The least disk for a machine's folder. However small its commits are, it has a ledger, 256 KiB each of garbage and
 /// of index before a tidy-up, and that tidy-up's copies.
 pub const LEAST_FOLDER_BYTES: u64 = 1 << 20;

@@ -54,10 +54,19 @@ pub struct Size {
     commit_bytes: u64,
     /// The same while it builds. The default pace leaves those commits out where they do not fit.
     build_commit_bytes: u64,
+    /// What a cut between two evaluations holds, over all ranks. It comes last, since commits do not store it.
+    plan_bytes: u64,
 }
 
 impl Size {
-    pub(super) const WORDS: usize = size_of::<Self>() / size_of::<u64>();
+    /// Those that a commit stores.
+    pub(super) const WORDS: usize = size_of::<Self>() / size_of::<u64>() - 1;
+
+    pub(super) fn from_words(words: [u64; Self::WORDS]) -> Self {
+        let mut size = Self::default();
+        size.as_mut_bytes()[..size_of_val(&words)].copy_from_slice(words.as_bytes());
+        Self { plan_bytes: size.commit_bytes, ..size }
+    }
 
     /// One by which no rank charges more than `bytes`.
     pub(super) fn of_formula(processes: u32, bytes: u64, commit_bytes: u64) -> Self {
@@ -109,6 +118,17 @@ impl Size {
         }
     }
 
+    /// The size of the same job on machines that have parity, where only the cuts between evaluations need two copies.
+    ///
+    /// A build with its parity and its next save takes less than twice its largest cut. So do the plan and a save within an
+    /// evaluation. With `has_all_cuts` there is room for the next such save too, and for a new plan beside the old.
+    pub fn with_parity(self, has_all_cuts: bool) -> Option<Self> {
+        let build_bytes = self.build_commit_bytes.max(self.shelved_bytes);
+        let evaluation_bytes = if has_all_cuts { self.commit_bytes.max(2 * self.plan_bytes) } else { self.plan_bytes };
+        let commit_bytes = build_bytes.max(evaluation_bytes).div_ceil(2);
+        (self.build_commit_bytes > 0 && self.plan_bytes > 0).then_some(Self { commit_bytes, ..self })
+    }
+
     /// The size of the same job where the record and the plan can lie on a disk, or where they cannot.
     pub fn with_disk(self, has_disk: bool) -> Self {
         Self { has_disk: has_disk.into(), ..self }
@@ -129,6 +149,7 @@ impl Size {
             shelved_bytes: line(smaller.shelved_bytes, self.shelved_bytes),
             commit_bytes: line(smaller.commit_bytes, self.commit_bytes),
             build_commit_bytes: line(smaller.build_commit_bytes, self.build_commit_bytes),
+            plan_bytes: line(smaller.plan_bytes, self.plan_bytes),
             ..*self
         }
     }
@@ -226,10 +247,20 @@ impl<A: Algebra> Propagator<A> {
             engine::admission(world).largest_image_bytes().max(evaluation_cut_bytes).max(first_cut_bytes);
         let (processes, has_disk) = (u64::from(world.size()), admission.has_shelf_disk().into());
         let (block, shelved) = (progress.largest_block, admission.most_shelved_bytes());
-        let mut all = [with_disk, without_disk, resident, block, shelved, commit_bytes, self.build_image_bytes]
-            .map(|own| [own; 2]);
+        // The terms of a propagation afresh are committed with two copies.
+        let built_bytes = if self.state.afresh.results_bytes() == 0 { plan_bytes } else { 0 };
+        let mut all =
+            [with_disk, without_disk, resident, block, shelved, commit_bytes, self.build_image_bytes, built_bytes]
+                .map(|own| [own; 2]);
         world.all_reduce(&mut all, |[a_most, a_sum], [b_most, b_sum]| [a_most.max(b_most), a_sum + b_sum])?;
-        let [peaks @ .., [largest_block, _], [_, shelved_bytes], [_, commit_bytes], [_, build_commit_bytes]] = all;
+        let [
+            peaks @ ..,
+            [largest_block, _],
+            [_, shelved_bytes],
+            [_, commit_bytes],
+            [_, build_commit_bytes],
+            [_, plan_bytes],
+        ] = all;
         let [with_disk, without_disk, resident_evaluation] =
             peaks.map(|[fullest_bytes, sum]| Spread { fullest_bytes, mean_bytes: sum / processes });
         let fixed_bytes = self.tables.bytes()
@@ -246,6 +277,7 @@ impl<A: Algebra> Propagator<A> {
             shelved_bytes,
             commit_bytes,
             build_commit_bytes,
+            plan_bytes,
         })
     }
 

@@ -56,14 +56,14 @@ impl Summaries {
 
     pub fn push_size(&mut self, build: u64, size: Size) -> Result<()> {
         let mut entry = [build; 1 + Size::WORDS];
-        entry[1..].as_mut_bytes().copy_from_slice(size.as_bytes());
+        entry[1..].as_mut_bytes().copy_from_slice(&size.as_bytes()[..size_of::<[u64; Size::WORDS]>()]);
         self.sizes.extend(&[entry])
     }
 
     /// Only one that an earlier attempt has measured at this P.
     pub fn recall_size(&self, world: &mut World, build: u64) -> Result<Option<Size>> {
         let found = find(world, &self.sizes, self.restored[1], &[build, world.size().into()])?;
-        Ok(found.map(|[_, words @ ..]| zerocopy::transmute!(words)))
+        Ok(found.map(|[_, words @ ..]| Size::from_words(words)))
     }
 }
 

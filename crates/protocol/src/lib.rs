@@ -63,6 +63,7 @@ mod report;
 mod roll_call;
 mod runs;
 mod serving;
+mod shares;
 #[cfg(test)]
 mod simulation;
 mod slowness;
@@ -106,5 +107,6 @@ pub use serving::{
     Account, Allowance, Ask, Backlog, Bytes, Desk, Link, Opening, Refusals, Roles, Roster, Session, Shown, ToClient,
     Whereabouts, Wish,
 };
+pub use shares::Shares;
 pub use strain::Strain;
 pub use totals::Totals;

@@ -99,6 +99,8 @@ pub struct Experience {
     pub locally_saved_time: Duration,
     /// The user has been told what they mean.
     pub has_saved_locally: bool,
+    /// Saves have stood in for the commits of a build.
+    pub has_saved_build: bool,
     /// The job has run with this much memory for each rank. If it fails with less, it waits for better machines.
     pub proven_budget_bytes: u64,
     pub has_committed: bool,
@@ -186,10 +188,10 @@ pub struct Directive {
     pub movers: Vec<Ident>,
     /// How the ranks of the save are made again that no machine has, until the members have them.
     pub rebuilds: Arc<Vec<Rebuild>>,
-    /// A save whose parity has given wrong bytes.
-    pub spoilt_save: Option<Commit>,
     /// The ranks whose buddies get them only once they run, until the members have fetched all else. In order.
     pub late_ranks: Arc<Vec<u32>>,
+    /// A save whose parity has given wrong bytes.
+    pub spoilt_save: Option<Commit>,
     pub catch_up: Option<Arc<CatchUp>>,
     /// The agents that have yet to catch up, and are members only if the job needs them.
     pub behind: BTreeSet<Ident>,
@@ -634,16 +636,19 @@ pub struct CrewState {
     pub is_disk_roomy: bool,
     /// So it would, and the ranks are building, which can do without cuts.
     pub lacks_disk: bool,
-    /// A cut might leave the build no room to finish, so a stop or a move does without one.
+    /// A cut might leave the build or the evaluation no room to finish, so a stop or a move does without one.
     pub bars_cuts: bool,
     /// Second copies of a build would take a notable part of the disk, or will once it has grown.
     pub is_disk_small: bool,
-    /// The ranks are building, and the disk could not take even a save.
+    /// The ranks are building or evaluating, and the disk could not take even a save.
     pub lacks_room_for_saves: bool,
     pub lacks_room_for_parity: bool,
     /// The last save and its parity hold much that the ranks have dropped, and the disk needs that room.
     pub is_save_in_the_way: bool,
+    /// They hold much that the pruning has dropped, whatever room there is.
+    pub is_save_stale: bool,
     pub is_building: bool,
+    pub is_pruning: bool,
     /// Rank 0 waits for a request, and there is none.
     pub is_idle: bool,
     /// The last safe point that it had passed when it asked.

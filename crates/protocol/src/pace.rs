@@ -235,9 +235,14 @@ impl Pacer {
         };
         // When some ranks have cut without being forced to, the others cannot know that the cut is near.
         let is_awaited = self.is_cutting() && crews.iter().any(|crew| !crew.held_back.is_empty());
-        let is_overdue = self.are_copies_overdue(commits, crews, now) && !self.is_cutting() && !self.lacks_disk(crews);
+        let overdue = self.are_copies_overdue(commits, crews, now).then_some(Level::Commit);
+        let overdue = overdue.or(self.renewal(commits, crews, now));
+        let overdue = overdue.filter(|_| !self.is_cutting() && !self.lacks_disk(crews));
+        let is_overdue = overdue.is_some();
+        let is_cheap_overdue =
+            !self.is_cutting() && (self.awaits_cheap_commit(crews, now) || self.awaits_last_cover(crews));
         let wants_any = (is_urgent && !self.has_caught_up()) || is_overdue || is_awaited || is_any_due;
-        let wants_cheap = wants_any || is_cheap_due;
+        let wants_cheap = wants_any || is_cheap_due || is_cheap_overdue;
 
         // With a second cut, the strides of later attempts grow however slow commits are.
         let is_young = commits.order.number < 2 || now - self.began < SHORT_LIFE;
@@ -247,13 +252,17 @@ impl Pacer {
         let is_worth_any_cost = self.pace != Pace::Timed || (self.is_due_after_failure(now) && !self.minds_cost);
         let is_forced = is_urgent || is_overdue || is_awaited || goal.is_some() || is_worth_any_cost;
         let (prices, most_cost) = (self.prices, self.most_cost(is_any_due, crews, now));
-        let needs_copies = need.is_some_and(|need| need != Need::Cut) || is_overdue;
-        let any_level = if self.are_copies_dear() && !needs_copies { Level::LocalSave } else { Level::Commit };
-        let [(cheap_level, covers_cheap), (any_level, covers_any)] =
-            [self.cheap_cut(crews).0, any_level].map(|level| self.level_to_order(level, need));
+        let needs_copies = need.is_some_and(|need| need != Need::Cut) || overdue == Some(Level::Commit);
+        let may_be_save = self.are_copies_dear() || is_overdue || self.saves_within_evaluations(now);
+        let any_level = if may_be_save && !needs_copies { Level::LocalSave } else { Level::Commit };
+        let cheap_level = if is_cheap_overdue { Level::Commit } else { self.cheap_cut(crews).0 };
+        let (cheap_level, covers_cheap) =
+            if self.has_large_plan() { (cheap_level, false) } else { self.level_to_order(cheap_level, need) };
+        let (any_level, covers_any) = self.level_to_order(any_level, need);
         let (is_obeyed, unsent_bytes) = (is_order_done(commits, crews), self.unsent_bytes(crews));
         let most_bytes = |order: Order| {
             let level = if order.any_from == u64::MAX { order.cheap_level } else { order.any_level };
+            let is_forced = is_forced || (is_cheap_overdue && order.any_from == u64::MAX);
             if is_forced { u64::MAX } else { prices.most_bytes(level, unsent_bytes, most_cost) }
         };
 

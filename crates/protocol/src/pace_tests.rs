@@ -541,6 +541,22 @@ fn an_evaluation_gets_no_local_save_unless_it_is_long_beside_one() {
     assert!(saves_within(28) == 0 && saves_within(280) > 0);
 }
 
+#[test]
+fn a_large_job_commits_between_its_evaluations_and_within_one_only_after_two_minutes() {
+    let run_with = |steps: usize| {
+        let within = Step { copied_per_tenth: Some(500 * MB), ..step(10, 40 * MB) };
+        let evaluation = [vec![within; steps], vec![Step { is_cheap: true, bytes: 1000, ..within }]].concat();
+        let mut pacer = Pacer::new(Pace::Timed, Duration::ZERO);
+        pacer.covering.has_been_used = true;
+        run(pacer, &evaluation.repeat(3), false)
+    };
+    let short = run_with(40);
+    assert!(short.copied == [40, 81, 122] && short.most_at_risk <= 100 && !short.was_waived, "{short:?}");
+    let long = run_with(300);
+    let gaps = Vec::from_iter([&[0], &long.copied[..]].concat().windows(2).map(|pair| pair[1] - pair[0]));
+    assert!(gaps.iter().all(|gap| *gap <= 130) && gaps.len() < 12, "{long:?}");
+}
+
 /// Its cache has taken the first cuts, so their prices say nothing of the next.
 #[test]
 #[should_panic = "over a tenth"]

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Layout;
 use crate::bounds::{PARITY_CHUNK_BYTES, PARITY_SET_MACHINES};
+use crate::copies::Whereabouts;
 
 /// Stands among the sources of a save for a rank that no machine has.
 pub const REBUILT: u16 = u16::MAX;
@@ -30,6 +31,19 @@ pub struct Parity {
     pub settled: Option<CoverOrder>,
 }
 
+impl Whereabouts {
+    /// Each machine comes with its first rank.
+    pub(crate) fn parity_sets(&self, runners: impl IntoIterator<Item = (u16, usize)>) -> Vec<Vec<u16>> {
+        let mut runners: Vec<_> =
+            runners.into_iter().map(|(machine, rank)| (self.group(machine), rank, machine)).collect();
+        runners.sort_unstable();
+        let largest_group = runners.chunk_by(|one, next| one.0.is_some() && one.0 == next.0).map(<[_]>::len).max();
+        let count = runners.len().div_ceil(PARITY_SET_MACHINES).max(largest_group.unwrap_or(1));
+        let set = |first| runners.iter().skip(first).step_by(count).map(|(.., machine)| *machine).collect();
+        if runners.len() <= 2 * count { Vec::new() } else { (0..count).map(set).collect() }
+    }
+}
+
 impl Layout {
     /// The machines of each set, in order. There are none if parity would be no smaller than second copies.
     ///
@@ -38,13 +52,7 @@ impl Layout {
     pub fn parity_sets(&self) -> Vec<Vec<u16>> {
         let mut first_ranks = BTreeMap::new();
         self.machine_of.iter().enumerate().for_each(|(rank, machine)| _ = first_ranks.entry(*machine).or_insert(rank));
-        let mut runners: Vec<_> =
-            first_ranks.into_iter().map(|(machine, rank)| (self.whereabouts.group(machine), rank, machine)).collect();
-        runners.sort_unstable();
-        let largest_group = runners.chunk_by(|one, next| one.0.is_some() && one.0 == next.0).map(<[_]>::len).max();
-        let count = runners.len().div_ceil(PARITY_SET_MACHINES).max(largest_group.unwrap_or(1));
-        let set = |first| runners.iter().skip(first).step_by(count).map(|(.., machine)| *machine).collect();
-        if self.buddies.is_empty() || runners.len() <= 2 * count { Vec::new() } else { (0..count).map(set).collect() }
+        if self.buddies.is_empty() { Vec::new() } else { self.whereabouts.parity_sets(first_ranks) }
     }
 
     pub fn ranks_in(&self, machines: &[u16]) -> Set {

@@ -211,17 +211,8 @@ impl Arrangement {
         machines.saturating_sub(self.spares).max(1)
     }
 
-    fn homes(&self, processes: u32, machines: u16) -> impl Iterator<Item = u16> {
+    pub(crate) fn homes(&self, processes: u32, machines: u16) -> impl Iterator<Item = u16> {
         let (processes, workers) = (u64::from(processes), u64::from(self.workers(machines)));
         (0..processes).map(move |rank| (rank * workers.min(processes) / processes) as u16)
-    }
-
-    /// The most ranks that one machine runs or keeps a second copy of, when all are there.
-    pub fn most_ranks_kept(&self, processes: u32, machines: u16) -> u32 {
-        let mut loads: BTreeMap<_, _> = (0..machines).map(|machine| (machine, 0)).collect();
-        self.homes(processes, machines).for_each(|home| *loads.entry(home).or_default() += 1);
-        let whereabouts = Whereabouts::new(self, machines, &BTreeMap::new());
-        let buddies = copies::buddies(self, &whereabouts, &loads, OddOnes::CopyOneWay);
-        copies::ranks_kept(&loads, &buddies).into_values().max().unwrap_or(0)
     }
 }

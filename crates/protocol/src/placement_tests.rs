@@ -153,10 +153,27 @@ fn plan_knows_the_fullest_folder() {
     for_drawn_clusters(|config, _, _, _| {
         let (Config { processes, arrangement, .. }, machines, home) = (config, config.machines(), Layout::home(config));
         let most = (0..machines).map(|machine| home.kept_by(machine).len() as u32).max().unwrap();
-        assert_eq!(arrangement.most_ranks_kept(*processes, machines), most);
+        assert_eq!(arrangement.shares(*processes, machines).kept, most);
+        assert_eq!(arrangement.shares(*processes, machines).has_parity, !home.parity_sets().is_empty());
         let workers = u32::from(arrangement.workers(machines));
         assert!(!arrangement.racks.is_empty() || most <= processes.div_ceil(workers) * (2 + workers % 2));
     });
+}
+
+#[test]
+fn plan_knows_the_fullest_folder_after_any_loss() {
+    for (machines, processes) in (3..17).flat_map(|machines| [(machines, 64), (machines, 100), (machines, 1000)]) {
+        let config = config(machines, processes, Pace::Timed);
+        let fullest_without = |lost| {
+            let layout = place(&config, &alike((0..machines).filter(|machine| *machine != lost)), Sharing::ByRoom);
+            layout.members.iter().map(|machine| layout.kept_by(*machine).len() as u32).max().unwrap()
+        };
+        // The last of these loses none.
+        let fullest = (0..=machines).map(fullest_without).max().unwrap();
+        let planned = config.arrangement.shares_after_a_loss(processes, machines).unwrap().kept;
+        assert!((fullest..=fullest + 3).contains(&planned), "{machines}, {processes}: {planned} for {fullest}");
+    }
+    assert_eq!(config(2, 8, Pace::Timed).arrangement.shares_after_a_loss(8, 2), None);
 }
 
 #[test]

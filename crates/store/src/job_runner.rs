@@ -464,6 +464,12 @@ impl JobRunner {
         Ok(())
     }
 
+    /// What the files of its store take, once that is sealed.
+    pub fn occupied_bytes(&self) -> Option<u64> {
+        let Some((store, Some(_))) = &self.store else { return None };
+        Some(store.segments().iter().map(|segment| segment.occupied_bytes()).sum())
+    }
+
     /// Frees all parity. Returns whether there was any.
     pub fn give_up_covers(&mut self) -> io::Result<bool> {
         match &self.store {

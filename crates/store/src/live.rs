@@ -414,6 +414,11 @@ impl Store {
         );
     }
 
+    /// Whether some cut has yet to be settled.
+    pub fn has_open_cuts(&self) -> bool {
+        !self.state().schedule.is_empty()
+    }
+
     /// What the streams take, with their deposits.
     pub fn live_bytes(&self) -> u64 {
         self.state().live_bytes

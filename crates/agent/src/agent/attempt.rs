@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use hashferry_control::{Budgets, Secret, ToRank, Welcome};
+use hashferry_control::{Budgets, Secret, Task, ToRank, Welcome};
 use hashferry_protocol::{Config, CrewOrder, CrewStage, CrewView, Layout, ListCopy, Mending, OnlyCopy, Opening, Price};
 use hashferry_router::Routers;
 use hashferry_store::{CoverSizes, Epoch, Folder, Inventory, Job, Store};
@@ -50,6 +50,12 @@ pub struct Attempt {
     pub is_parity_in_the_way: bool,
     /// How many other machines its set has, and at least 1.
     dealers: u64,
+    /// The ranks whose second copies it keeps, for a thousand that it runs.
+    copied_permille: u64,
+    /// It keeps more ranks than its launcher has allowed for, on a disk of its own.
+    has_extra_ranks: bool,
+    /// The most that its folder has been seen to have room for.
+    capacity_bytes: u64,
     /// As of the last beat.
     cover_sizes: CoverSizes,
     /// What other machines may fetch, until all have.
@@ -78,6 +84,15 @@ pub struct Attempt {
 /// This machine's part of what was last seen to be free.
 fn share_of_disk(Fixtures { site, free_bytes, .. }: &Fixtures) -> u64 {
     free_bytes.load(Relaxed) / super::disk_thread::disk_sharers(site)
+}
+
+fn has_own_disk(site: &Site) -> bool {
+    !site.launch.shared_storage && !site.shares_launcher()
+}
+
+fn too_little_disk(site: &Site, need_bytes: u64, room_bytes: u64) -> Error {
+    let (place, need, room) = (&site.hosts[usize::from(site.machine)], need_bytes >> 20, room_bytes >> 20);
+    Error::new(ErrorKind::Limit, format!("too little disk: {place} would need {need} MiB, and has {room}"))
 }
 
 fn would_move_ranks_from_their_inputs(site: &Site, layout: &Layout) -> bool {
@@ -143,8 +158,14 @@ impl Attempt {
         let copier = Copier::new(endpoint.clone(), epoch, config.beat(), move |news| inbox.send(news.into()));
         let routes = Routes::new(endpoint.clone(), routers);
         let (disk_waits, inventory, list, held_job) = Default::default();
+        let [run, kept] = [Layout::ranks_of, Layout::kept_by].map(|ranks| ranks(&layout, config.machine).len() as u64);
         Ok(Self {
             gauge: Gauge::new(config, &layout),
+            has_extra_ranks: has_own_disk(site)
+                && site.is_rearranged(&layout)
+                && kept > Layout::home(config).kept_by(config.machine).len() as u64,
+            capacity_bytes: 0,
+            copied_permille: 1000 * (kept - run) / run.max(1),
             dealers: layout
                 .parity_sets()
                 .iter()
@@ -371,6 +392,24 @@ impl Attempt {
         // Ranks say whether they are building only once they have read their state back.
         let has_restored = view.rearmost.is_some_and(|(safe_point, _)| safe_point > 0);
         self.is_parity_in_the_way |= is_beat && has_restored && room.is_parity_in_the_way();
+        if is_beat && has_restored && self.has_extra_ranks {
+            self.check_growth(fixtures, room, view);
+        }
+    }
+
+    /// Gives up ranks that it has taken over before they fill its disk, since a full one has no vote.
+    fn check_growth(&mut self, Fixtures { site, capacity_bytes, .. }: &Fixtures, room: DiskRoom, view: &mut CrewView) {
+        // A large file gives its room back some time after it has left the store.
+        let seen_bytes = capacity_bytes.load(Relaxed).max(room.free_bytes);
+        self.capacity_bytes = self.capacity_bytes.max(seen_bytes);
+        let own_bytes = self.crew.io_threads() * view.forecast.any_cut_bytes.unwrap_or(0);
+        let need_bytes = room.needed_bytes(own_bytes + own_bytes * self.copied_permille / 1000);
+        // While a cut is under way, the store may have counted it already.
+        let is_short =
+            need_bytes > self.capacity_bytes && need_bytes > room.stored_bytes.saturating_add(room.free_bytes);
+        if is_short && self.store.as_ref().is_some_and(|store| !store.has_open_cuts()) {
+            view.failure.get_or_insert(too_little_disk(site, need_bytes, self.capacity_bytes));
+        }
     }
 
     fn stalled_rank(&mut self, site: &Site, view: &mut CrewView, now: Duration) -> Option<(Culprit, Duration)> {
@@ -386,12 +425,21 @@ impl Attempt {
     fn disk_room(&self, fixtures: &Fixtures, view: &CrewView) -> DiskRoom {
         let memory_bytes = view.private_bytes / self.crew.io_threads().max(1);
         let unforeseen_bytes = memory_bytes.clamp(LEAST_UNFORESEEN_CUT_BYTES, UNFORESEEN_CUT_BYTES);
+        let task = view.progress.and_then(|progress| progress.step).map(|step| step.task);
+        let is_building = self.crew.is_building();
+        let has_copies = self.layout.buddy(fixtures.site.machine).is_some();
+        let is_evaluating = !is_building && has_copies && matches!(task, Some(Task::Evaluation | Task::Errors));
+        // An evaluation's state does not grow.
+        let unforeseen_bytes = if is_evaluating { 0 } else { unforeseen_bytes };
         DiskRoom {
-            is_building: self.crew.is_building(),
+            is_building,
+            is_pruning: task == Some(Task::Pruning),
+            is_evaluating,
+            awaited_bytes: view.uncopied_bytes * self.crew.io_threads() * self.copied_permille / 1000,
             free_bytes: share_of_disk(fixtures),
             stored_bytes: self.store.as_ref().map_or(0, |store| store.live_bytes()),
             save_bytes: self.crew.io_threads() * (view.forecast.any_cut_bytes.unwrap_or(0) + unforeseen_bytes),
-            copies: 1 + u64::from(self.layout.buddy(fixtures.site.machine).is_some()),
+            copies: 1 + u64::from(has_copies),
             dealers: self.dealers,
             cover: self.cover_sizes,
             spare_permille: fixtures.site.launch.spare_disk_permille,
@@ -401,22 +449,15 @@ impl Attempt {
     /// Refuses unequal shares, before anything is fetched, if this machine's own disk cannot hold two commits of what it
     /// would keep. The others then wait, as they do for memory. Ranks are taken to be like those that it has surveyed.
     pub fn check_disk(&self, Fixtures { site, free_bytes, .. }: &Fixtures, folder_bytes: u64, view: &mut CrewView) {
-        let has_own_disk = !site.launch.shared_storage && !site.shares_launcher();
         // In ranks of the commit, which may be of another P.
         let kept = self.layout.kept_by(site.machine).len() as u64 * u64::from(self.inventory.processes);
         let (kept, (surveyed, mean_bytes)) =
             (kept / u64::from(site.launch.processes), self.inventory.ranks_and_mean_bytes());
-        if has_own_disk && site.is_rearranged(&self.layout) && kept > surveyed {
+        if has_own_disk(site) && site.is_rearranged(&self.layout) && kept > surveyed {
             let need_bytes = 2 * kept * mean_bytes;
             let room_bytes = free_bytes.load(Relaxed).saturating_add(folder_bytes);
             if need_bytes > room_bytes {
-                let place = &site.hosts[usize::from(site.machine)];
-                let message = format!(
-                    "too little disk: {place} would need {} MiB, and has {}",
-                    need_bytes >> 20,
-                    room_bytes >> 20
-                );
-                view.failure.get_or_insert(Error::new(ErrorKind::Limit, message));
+                view.failure.get_or_insert(too_little_disk(site, need_bytes, room_bytes));
             }
         }
     }

@@ -3,11 +3,16 @@
 use hashferry_protocol::CrewView;
 use hashferry_store::{CoverSizes, ROOMY_DISK_STATES};
 
-use crate::bounds::{COMMITTED_BUILD_PARTS, FREED_PARTS, LAST_ROOM_PARTS, RESERVED_PARTS};
+use crate::bounds::{COMMITTED_BUILD_PARTS, FREED_PARTS, LAST_ROOM_PARTS, LIVE_PER_DEAD, RESERVED_PARTS, UNEVEN_PARTS};
 
 #[derive(Clone, Copy, Default)]
 pub struct DiskRoom {
     pub is_building: bool,
+    pub is_pruning: bool,
+    /// The ranks evaluate a plan, and their commits have second copies.
+    pub is_evaluating: bool,
+    /// The second copies that the next commit will bring, besides its own cut.
+    pub awaited_bytes: u64,
     pub free_bytes: u64,
     pub stored_bytes: u64,
     /// What an ordinary cut of this machine's ranks may write. A commit has so many copies of it.
@@ -31,6 +36,13 @@ impl DiskRoom {
         self.cover.outdated_bytes + self.cover.dropped_bytes > self.free_bytes.max(self.stored_bytes / FREED_PARTS)
     }
 
+    /// Pruning only drops old bytes and adds new ones, so a further save or cover stores and sends next to nothing twice.
+    fn is_save_stale(&self) -> bool {
+        let CoverSizes { outdated_bytes, dropped_bytes, .. } = self.cover;
+        let live_bytes = self.stored_bytes.saturating_sub(dropped_bytes);
+        self.is_pruning && outdated_bytes + dropped_bytes > live_bytes / LIVE_PER_DEAD
+    }
+
     /// A save that frees more than it takes may use the reserve.
     fn lacks_room_for(&self, bytes: u64) -> bool {
         let parts = if self.is_save_in_the_way() { LAST_ROOM_PARTS } else { RESERVED_PARTS };
@@ -38,32 +50,58 @@ impl DiskRoom {
     }
 
     fn lacks_room_for_saves(&self) -> bool {
-        let saved_bytes = (self.stored_bytes + self.save_bytes).saturating_sub(self.cover.dropped_bytes);
-        self.lacks_room_for(self.save_bytes) || (self.passes_spare(saved_bytes) && saved_bytes > self.stored_bytes)
+        // Only a save that is small beside the store is sure to be replaced while the build is pruned.
+        let may_stay = self.save_bytes > self.cover.dropped_bytes.max(self.stored_bytes / 2);
+        self.lacks_room_for(self.save_bytes) || (may_stay && self.passes_spare(self.stored_bytes + self.save_bytes))
     }
 
     fn lacks_room_for_parity(&self) -> bool {
-        self.lacks_room_for(self.save_bytes + self.cover.uncovered_bytes / self.dealers)
+        self.lacks_room_for(self.covered_save_bytes())
+    }
+
+    fn covered_save_bytes(&self) -> u64 {
+        self.save_bytes + self.cover.uncovered_bytes / self.dealers
+    }
+
+    /// After a build, the second copy of another machine's plan may come at any moment.
+    fn lacks_room_for_copies_and(&self, bytes: u64) -> bool {
+        let all_bytes = self.awaited_bytes + bytes;
+        all_bytes + all_bytes / UNEVEN_PARTS > self.free_bytes
     }
 
     pub fn show_in(&self, view: &mut CrewView) {
         let (Self { is_building, free_bytes, stored_bytes, .. }, cut_bytes) = (*self, self.copies * self.save_bytes);
-        view.is_building = is_building;
+        let lacks_room_beside_plan = |bytes| self.is_evaluating && self.lacks_room_for_copies_and(bytes);
+        (view.is_building, view.is_pruning) = (is_building, is_building && self.is_pruning);
         view.is_disk_tight = stored_bytes + 2 * cut_bytes > free_bytes;
         view.is_disk_roomy = free_bytes / ROOMY_DISK_STATES > stored_bytes + cut_bytes;
-        view.bars_cuts = is_building && self.passes_spare(stored_bytes + cut_bytes);
+        view.bars_cuts =
+            (is_building && self.passes_spare(stored_bytes + cut_bytes)) || lacks_room_beside_plan(cut_bytes);
         view.lacks_disk = view.bars_cuts || (is_building && view.is_disk_tight);
         view.is_disk_small = is_building && stored_bytes + 2 * cut_bytes > free_bytes / COMMITTED_BUILD_PARTS;
-        view.lacks_room_for_saves = is_building && self.lacks_room_for_saves();
-        view.lacks_room_for_parity = is_building && self.lacks_room_for_parity();
+        view.lacks_room_for_saves =
+            (is_building && self.lacks_room_for_saves()) || lacks_room_beside_plan(self.save_bytes);
+        view.lacks_room_for_parity =
+            (is_building && self.lacks_room_for_parity()) || lacks_room_beside_plan(self.covered_save_bytes());
         view.is_save_in_the_way = is_building && self.is_save_in_the_way();
+        view.is_save_stale = is_building && self.is_save_stale();
     }
 
-    /// Whether to give up the parity that it has. After a build, the second copy of another machine's plan may come at any moment.
+    /// What a disk must hold for the job to go on, if the next cut that the ranks cannot do without has `cut_bytes`.
+    pub fn needed_bytes(&self, cut_bytes: u64) -> u64 {
+        match (self.is_building, self.is_evaluating) {
+            (true, _) => self.stored_bytes + self.stored_bytes / LAST_ROOM_PARTS,
+            (_, true) => self.stored_bytes + self.awaited_bytes,
+            _ => self.stored_bytes + self.awaited_bytes + cut_bytes,
+        }
+    }
+
+    /// Whether to give up the parity that it has.
     pub fn is_parity_in_the_way(&self) -> bool {
-        let needed_bytes = if self.is_building { self.stored_bytes / LAST_ROOM_PARTS } else { self.stored_bytes };
+        let is_full = self.free_bytes < self.stored_bytes / LAST_ROOM_PARTS
+            || (!self.is_building && self.lacks_room_for_copies_and(0));
         let cannot_be_renewed = self.is_save_in_the_way() && self.lacks_room_for_parity();
-        self.cover.parity_bytes > 0 && (self.free_bytes < needed_bytes || cannot_be_renewed)
+        self.cover.parity_bytes > 0 && (is_full || cannot_be_renewed)
     }
 }
 
@@ -91,6 +129,7 @@ mod tests {
             let used_bytes = stored_bytes + outdated_bytes + parity_bytes;
             let room = DiskRoom {
                 is_building: true,
+                is_pruning: step > 100,
                 free_bytes: (disk_bytes * UNIT).saturating_sub(used_bytes),
                 stored_bytes,
                 save_bytes: now[1] + UNIT,
@@ -99,7 +138,7 @@ mod tests {
                 ..DiskRoom::default()
             };
             (fullest, longest_gap) = (fullest.max(used_bytes), longest_gap.max(step - saved));
-            let is_forced = room.is_save_in_the_way();
+            let is_forced = room.is_save_in_the_way() || room.is_save_stale();
             if room.is_parity_in_the_way() {
                 covered = None;
             } else if (is_forced || step % 10 == 0) && !room.lacks_room_for_saves() {
@@ -109,6 +148,17 @@ mod tests {
             }
         }
         (fullest.div_ceil(UNIT), longest_gap)
+    }
+
+    #[test]
+    fn an_evaluation_skips_the_cuts_that_would_take_the_room_of_the_plans_second_copy() {
+        let lacks = |free_bytes| {
+            let (awaited_bytes, stored_bytes, save_bytes, mut view) = (2000, 2000, 1900, CrewView::default());
+            let sizes = DiskRoom { free_bytes, awaited_bytes, stored_bytes, save_bytes, ..DiskRoom::default() };
+            DiskRoom { is_evaluating: true, copies: 2, dealers: 7, ..sizes }.show_in(&mut view);
+            [view.lacks_disk, view.lacks_room_for_saves]
+        };
+        assert_eq!([7000, 5000, 3000].map(lacks), [[false, false], [true, false], [true, true]]);
     }
 
     #[test]

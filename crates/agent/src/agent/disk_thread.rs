@@ -177,6 +177,7 @@ impl DiskThread {
             not_shared: not_shared_warning(site),
             newer_folders: NewerFolders::beside(site)?,
             free_bytes: site.dir.is_some().then(|| fixtures.free_bytes.clone()),
+            capacity_bytes: fixtures.capacity_bytes.clone(),
             folder_bytes: Arc::default(),
             disk_sharers: disk_sharers(site),
             next_look: Instant::now(),
@@ -279,6 +280,7 @@ struct Worker {
     newer_folders: Option<NewerFolders>,
     /// `None` if nothing is stored.
     free_bytes: Option<Arc<AtomicU64>>,
+    capacity_bytes: Arc<AtomicU64>,
     folder_bytes: Arc<AtomicU64>,
     disk_sharers: u64,
     next_look: Instant,
@@ -453,7 +455,11 @@ impl Worker {
 
     fn look_at_space(&mut self) {
         if let Some(free_bytes) = self.free_bytes.as_ref().filter(|_| Instant::now() >= self.next_look) {
-            free_bytes.store(free_bytes_at(&self.folder), Relaxed);
+            let bytes = free_bytes_at(&self.folder);
+            free_bytes.store(bytes, Relaxed);
+            if let Some(occupied_bytes) = self.runner.occupied_bytes() {
+                self.capacity_bytes.store(bytes.saturating_add(occupied_bytes), Relaxed);
+            }
             self.next_look = Instant::now() + FREE_SPACE_INTERVAL;
         }
     }

@@ -33,6 +33,8 @@ pub struct Fixtures {
     pub written_bytes: Arc<AtomicU64>,
     /// Of the disk that holds the folder, as of a moment ago.
     pub free_bytes: Arc<AtomicU64>,
+    /// That and what the store's files took at the same moment.
+    pub capacity_bytes: Arc<AtomicU64>,
     pub identity: Arc<identity::Memory>,
     /// With the number of the crew that has published it. A later crew gets from its commit all that counts.
     pub result: Option<(u64, Arc<Vec<u8>>)>,

@@ -81,6 +81,7 @@ fn try_serve(mut site: Site, listeners: Listeners, orders: Receiver<FromLauncher
             payload,
             written_bytes,
             free_bytes: Arc::new(free_bytes.into()),
+            capacity_bytes: Arc::new(free_bytes.into()),
             result: None,
             legacy: Arc::default(),
             crews_made: 0,

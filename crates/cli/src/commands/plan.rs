@@ -24,6 +24,7 @@ struct Planned<'a> {
     has_disk: bool,
     smallest_processes: Option<u32>,
     disk_bytes: u64,
+    disk_bytes_after_a_loss: Option<u64>,
     least_disk_bytes: u64,
     links: u64,
     agent_files: u64,
@@ -45,7 +46,7 @@ pub fn plan(Plan { job, count, estimate, options }: &Plan) -> Result<()> {
     let (saved, fingerprint) = (SavedCount::new(&job, count.as_deref(), options), job.fingerprint());
     let job = PackedJob::new(job);
     let evaluations = job.evaluations;
-    let setting = Setting::new(&job, options, &cluster).beside_old_commit(options);
+    let setting = Setting::new(&job, options, &cluster).beside_old_commit(options, false);
     let fit = count_and_judge((job, fingerprint), &setting, &saved, options)?;
     let prediction = &fit.prediction;
     if options.json {
@@ -61,6 +62,7 @@ pub fn plan(Plan { job, count, estimate, options }: &Plan) -> Result<()> {
             has_disk: setting.has_shelf_disk,
             smallest_processes: fit.smallest_processes,
             disk_bytes: fit.disk_bytes,
+            disk_bytes_after_a_loss: fit.disk_bytes_after_a_loss,
             least_disk_bytes: fit.least_disk_bytes,
             links: prediction.links,
             agent_files: fit.agent_files,
@@ -88,6 +90,9 @@ fn table(fit: &Fit, setting: &Setting, processes: u32, machines: u32, evaluation
     }
     table.row("smallest P for it", fit.smallest_processes_text(""));
     table.row("disk", format_args!("{bound}{} a host", ByteSize(fit.disk_bytes)));
+    if let Some(bytes) = fit.disk_bytes_after_a_loss.filter(|bytes| *bytes > fit.disk_bytes) {
+        table.row("  if one is lost", format_args!("{bound}{}", ByteSize(bytes)));
+    }
     table.row("links", format_args!("at most {} a process", fit.prediction.links));
     table.row("open files", format_args!("at most {} an agent", fit.agent_files));
     if let Some(losses) = fit.losses_survived.filter(|_| machines > 1) {

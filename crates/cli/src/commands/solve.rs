@@ -66,7 +66,7 @@ pub fn solve(arguments: &Solve) -> Result<()> {
     let mut job = PackedJob::new(job);
     job.is_served = mode.serve;
     let watch = DiskWatch::over_folder(&launcher.launch);
-    let setting = Setting::new(&job, options, &cluster);
+    let setting = Setting::new(&job, options, &cluster).beside_old_commit(options, true);
     drop(watch);
     let mut admission = Admission::begin(job, mode, setting, saved, &mut launcher.launch)?;
 

@@ -47,6 +47,8 @@ pub struct Fit {
     pub agent_files: u64,
     /// What the state folder may grow to, on the fullest host's disk or on the shared one.
     pub disk_bytes: u64,
+    /// The same once a host has been lost, if the others can go on.
+    pub disk_bytes_after_a_loss: Option<u64>,
     /// On less, the job is refused.
     pub least_disk_bytes: u64,
     /// How many machines the job can do without, if its size is known.
@@ -80,6 +82,7 @@ impl Fit {
             budget_bytes,
             smallest_processes: smallest_within(&|_| budget_bytes),
             disk_bytes: setting.ample_disk_bytes(sizer, count),
+            disk_bytes_after_a_loss: setting.disk_bytes_after_a_loss(sizer, count),
             least_disk_bytes: setting.least_disk_bytes(sizer, count),
             agent_files: hashferry_agent::open_files_needed(setting.processes.div_ceil(setting.workers)),
             losses_survived: (certainty != Certainty::LowerBound)

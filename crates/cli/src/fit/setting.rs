@@ -1,10 +1,11 @@
 //! What a launch has to fit into. This host stands for all of them.
 
+use std::num::NonZero;
 use std::path::PathBuf;
 
 use bytesize::ByteSize;
 use hashferry::Prediction;
-use hashferry_agent::{Reckoning, Room};
+use hashferry_agent::{Reckoning, Room, Shares};
 use hashferry_workloads::{Count, Sizer};
 
 use super::PackedJob;
@@ -24,8 +25,11 @@ pub struct Setting {
     machines: u32,
     /// Those that are no spares.
     pub(super) workers: u32,
-    /// On the fullest machine, with second copies.
-    ranks_kept: u32,
+    /// Those of the fullest machine, and the same once one has been lost.
+    shares: Shares,
+    shares_after_a_loss: Option<Shares>,
+    /// Parity may stand in for a build's second copies.
+    has_default_pace: bool,
     memory_bytes: Option<u64>,
     room: Room,
     /// Taken out of the room already.
@@ -79,7 +83,9 @@ impl Setting {
             hosts,
             machines,
             workers: cluster.arrangement.workers(machines as u16).into(),
-            ranks_kept: cluster.arrangement.most_ranks_kept(options.processes, machines as u16),
+            shares: cluster.arrangement.shares(options.processes, machines as u16),
+            shares_after_a_loss: cluster.arrangement.shares_after_a_loss(options.processes, machines as u16),
+            has_default_pace: commits.commit_every.is_none() && commits.commit_interval.is_none(),
             memory_bytes: options.memory,
             room: Room { ranks_bytes: room.ranks_bytes.saturating_sub(launcher_bytes), ..room },
             mappable_bytes: hashferry_agent::mappable_bytes(),
@@ -93,8 +99,8 @@ impl Setting {
 
     /// Counts a folder of another P or number of machines, which stays beside the new commits until one has replaced it.
     ///
-    /// Only `plan` does. The folder may already hold some of the new ones, and a launch must not be refused for those.
-    pub fn beside_old_commit(self, options: &Options) -> Self {
+    /// Once a move has begun, the folder may hold some of the new ones too, and a launch must not be refused for those.
+    pub fn beside_old_commit(self, options: &Options, is_launch: bool) -> Self {
         let is_other =
             |(processes, machines): (u32, u16)| (processes, machines.into()) != (self.processes, self.machines);
         let old = options
@@ -102,10 +108,9 @@ impl Setting {
             .dir
             .as_deref()
             .filter(|dir| self.copies > 0 && hashferry_agent::committed_size(dir).is_some_and(is_other));
-        Self {
-            old_bytes: old.and_then(|dir| hashferry_agent::glance(dir).ok()).map_or(0, |status| status.disk_bytes),
-            ..self
-        }
+        let status = old.and_then(|dir| hashferry_agent::glance(dir).ok());
+        let status = status.filter(|status| !is_launch || is_other((status.processes, status.machines)));
+        Self { old_bytes: status.map_or(0, |status| status.disk_bytes), ..self }
     }
 
     /// What this host tells the leader of several, for a job that needs at least so much.
@@ -201,7 +206,31 @@ impl Setting {
     pub(super) fn ample_disk_bytes(&self, sizer: &Sizer, count: Option<&Count>) -> u64 {
         let need = self.need(sizer, count.map(|count| count.with_stops()).as_ref(), self.processes);
         let garbage_bytes = need.disk_bytes / limits::COMMIT_PER_GARBAGE;
-        self.disk_bytes(&Prediction { disk_bytes: need.disk_bytes.saturating_add(garbage_bytes), ..need })
+        let bytes = self.disk_bytes(&Prediction { disk_bytes: need.disk_bytes.saturating_add(garbage_bytes), ..need });
+        self.disk_bytes_with_parity(sizer, count, true).map_or(bytes, |other| other.min(bytes))
+    }
+
+    /// The same if a machine is lost and not replaced. `None` if the job could not go on.
+    pub(super) fn disk_bytes_after_a_loss(&self, sizer: &Sizer, count: Option<&Count>) -> Option<u64> {
+        let shares = self.shares_after_a_loss.filter(|_| self.copies > 0)?;
+        Some(Self { shares, ..self.clone() }.ample_disk_bytes(sizer, count))
+    }
+
+    /// That of a build with parity, whose evaluations skip the cuts that have no room. With `has_all_cuts` they skip none.
+    pub(super) fn disk_bytes_with_parity(
+        &self,
+        sizer: &Sizer,
+        count: Option<&Count>,
+        has_all_cuts: bool,
+    ) -> Option<u64> {
+        let has_parity = self.shares.has_parity && self.has_default_pace && self.copies > 1 && self.has_shelf_disk;
+        let count = count.filter(|_| has_parity)?.with_parity(has_all_cuts)?;
+        let bytes = self.commits_bytes(&self.need(sizer, Some(&count), self.processes));
+        let cores = std::thread::available_parallelism().map_or(1, NonZero::get) as u64;
+        let cores = cores.min(self.shares.run.into()).min(limits::MOST_WRITING_CORES);
+        let unforeseen_bytes = limits::UNFORESEEN_DISK_BYTES * cores * u64::from(self.machines / self.disks);
+        let spare_bytes = if has_all_cuts { bytes / limits::COMMIT_PER_GARBAGE + unforeseen_bytes } else { 0 };
+        Some(bytes.saturating_add(unforeseen_bytes + spare_bytes).saturating_add(self.old_bytes))
     }
 
     /// The least that a job is started on. It finishes there, but may leave its build unsaved.
@@ -212,7 +241,9 @@ impl Setting {
         let in_memory = Self { has_shelf_disk: false, ..self.clone() }.need(sizer, count, self.processes);
         let must_shelve = need.shelves.is_some() && in_memory.with_libraries().peak_bytes() > self.budget_bytes();
         let garbage_bytes = if must_shelve { bytes / limits::COMMIT_PER_GARBAGE } else { 0 };
-        bytes.saturating_add(garbage_bytes).min(self.ample_disk_bytes(sizer, count))
+        let most_bytes = self.ample_disk_bytes(sizer, count);
+        let most_bytes = self.disk_bytes_with_parity(sizer, count, false).map_or(most_bytes, |it| it.min(most_bytes));
+        bytes.saturating_add(garbage_bytes).min(most_bytes)
     }
 
     /// The folder and its room, if that is less than so much.
@@ -224,8 +255,9 @@ impl Setting {
         let folders = if self.copies == 0 { 0 } else { u64::from(self.machines / self.disks) };
         let least_bytes =
             if self.has_journal { limits::LEAST_JOURNALLED_FOLDER_BYTES } else { limits::LEAST_FOLDER_BYTES };
-        let ranks = if self.disks == 1 { self.processes.into() } else { self.ranks_here(self.processes) };
-        let shelved_bytes = self.shelved_bytes(need).div_ceil(self.processes.into()) * ranks * self.copies.max(1);
+        let ranks = if self.disks == 1 { self.processes } else { self.shares.run * (self.machines / self.hosts) };
+        let shelved_bytes =
+            self.shelved_bytes(need).div_ceil(self.processes.into()) * u64::from(ranks) * self.copies.max(1);
         with_shelves(self.commits_bytes(need), shelved_bytes).max(folders * least_bytes).saturating_add(self.old_bytes)
     }
 
@@ -239,7 +271,7 @@ impl Setting {
         if self.disks == 1 {
             return all_bytes.saturating_mul(self.copies);
         }
-        let ranks = self.ranks_kept.next_multiple_of(self.processes.div_ceil(self.workers)).min(self.processes);
+        let ranks = self.shares.kept.next_multiple_of(self.shares.run).min(self.processes);
         (u128::from(all_bytes) * u128::from(ranks) / u128::from(self.processes)) as u64
     }
 
@@ -248,6 +280,21 @@ impl Setting {
         let (need, folder, free) =
             (format!("{} MiB", ample_bytes.div_ceil(1 << 20)), folder.display(), ByteSize(*free_bytes));
         let what = if self.copies > 0 { "commits" } else { "the stages" };
-        Some(format!("too little disk: {what} need {need} in {folder}, which has {free} free; choose another --dir"))
+        let why = if self.old_bytes > 0 { ", with the old commit that stays until the move is done" } else { "" };
+        Some(format!(
+            "too little disk: {what} need {need} in {folder}, which has {free} free{why}; choose another --dir"
+        ))
+    }
+
+    /// For a job that is accepted on less than `ample_bytes`, or than it needs after a loss.
+    pub(super) fn disk_warning(&self, ample_bytes: u64, bytes_after_a_loss: Option<u64>) -> Option<String> {
+        let bytes = bytes_after_a_loss.unwrap_or(ample_bytes);
+        let (folder, free_bytes) = self.disk_under(bytes).filter(|_| self.copies > 0)?;
+        let what = match *free_bytes < ample_bytes {
+            true => "a part of the work may go unsaved",
+            false => "the job may have to wait for a host that is lost",
+        };
+        let (folder, free, need) = (folder.display(), ByteSize(*free_bytes), bytes.div_ceil(1 << 20));
+        Some(format!("warning: {folder} has {free} free, so {what}; {need} MiB would be enough"))
     }
 }

@@ -53,7 +53,12 @@ impl Admission {
         });
         // `--commit-every` cuts a build anyway, and its least disk allows for that.
         let may_skip_cuts = fits == Some(true) && matches!(launch.pace, Pace::Timed | Pace::Interval(_));
-        let short = setting.disk_under(fit.disk_bytes).filter(|_| may_skip_cuts);
+        // With parity, even the ample disk has no room for a late commit of the build.
+        let has_parity = setting.disk_bytes_with_parity(sizer, count.as_ref(), true) == Some(fit.disk_bytes);
+        let short = setting.disk_under(if has_parity { u64::MAX } else { fit.disk_bytes }).filter(|_| may_skip_cuts);
+        if fits == Some(true) && !is_finished {
+            setting.disk_warning(fit.disk_bytes, fit.disk_bytes_after_a_loss).inspect(|warning| say(warning));
+        }
         launch.spare_disk_permille =
             short.and_then(|(_, free)| (free.saturating_sub(fit.least_disk_bytes) * 1000).checked_div(*free));
         launch.memory_bytes = if is_pooled { setting.allowed_bytes() } else { Some(setting.budget_bytes()) };

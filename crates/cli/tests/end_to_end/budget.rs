@@ -155,6 +155,20 @@ fn plan_asks_each_host_for_the_disk_of_the_fullest() {
 }
 
 #[test]
+fn plan_gives_the_disk_that_outlasts_a_lost_host() {
+    let scratch = Scratch::new();
+    scratch.vary("scatter.json", "job.json", json!({"terms": 3_000_000}));
+    let share = |options: &str| {
+        let plan = scratch.json(&format!("plan job.json -n 112 --machine 0 {options}"));
+        let after = plan["disk_bytes_after_a_loss"].as_u64();
+        after.map(|bytes| (100 * bytes + 50).div_euclid(plan["disk_bytes"].as_u64().unwrap()))
+    };
+    // A spare may stand too near to the partner of the lost host, whose copies then go to a third.
+    let lists = ["127.0.0.[1-8]", "127.0.0.[1-17] --spares 1", "127.0.0.[1-2]"];
+    assert_eq!(lists.map(|hosts| share(&format!("--hosts {hosts}"))), [Some(114), Some(150), None]);
+}
+
+#[test]
 fn plan_counts_a_folder_that_stays_during_a_move_or_resize() {
     let scratch = Scratch::new();
     scratch.vary("scatter.json", "job.json", json!({"terms": 300_000}));

@@ -456,6 +456,7 @@ impl Attempt {
                 (self.pacer, self.start_time) = (Pacer::new(self.config.pace, now), Some(now - self.began));
                 directive.movers.clear();
                 self.pacer.covering = std::mem::take(&mut self.covering);
+                self.pacer.covering.has_been_used = directive.experience.has_saved_build;
                 self.pacer.prices = directive.experience.prices;
                 directive.refused_request.take().inspect(|(id, _)| directive.experience.refused = Some(*id));
                 self.pacer.inherit_local_saves(directive.experience.locally_saved_time);
@@ -613,8 +614,8 @@ impl Attempt {
                 directive.notices.extend(notices);
                 self.take_up_loans(&sources, &mut directive.notices);
                 self.sources = Arc::new(sources);
-                self.relief.note_survey(&self.layout, works);
                 directive.late_ranks = Arc::new(late_copies::choose(&self.config, &self.layout, commit, works));
+                self.relief.note_survey(&self.layout, works);
                 self.tell_loss(Some(commit), directive);
                 let resize = self.save.filter(|new| new.processes != commit.processes);
                 Ok(Phase::Adopt(Arc::new(Adoption { provisional: resize, ..self.adoption(Some(commit), works) })))
@@ -686,10 +687,10 @@ impl Attempt {
         self.carries_the_job |=
             directive.commits.committed.is_some() || (is_checked && crews.iter().any(|crew| crew.is_idle));
         (self.pacer.covering.has_sets, self.pacer.covering.has_commit) = (self.has_parity_sets, self.has_fallback);
-        self.pacer.may_save_locally = self.pacer.uses_parity()
-            || (self.has_fallback
-                && self.lost_round <= Some(directive.progress.committed_round)
-                && !crews.iter().any(|crew| crew.is_disk_tight));
+        let safe_round = directive.progress.committed_round.max(self.pacer.covering.covered_round());
+        let has_room = self.pacer.covering.has_been_used || !crews.iter().any(|crew| crew.is_disk_tight);
+        self.pacer.may_save_locally =
+            self.pacer.uses_parity() || (self.has_fallback && self.lost_round <= Some(safe_round) && has_room);
         self.pacer.note_fault(directive.waiting.is_some(), now);
         // A machine that asks to leave may go only after the first commit without it.
         let is_awaited = !self.carries_the_job
@@ -711,6 +712,7 @@ impl Attempt {
         self.pacer.step(&mut directive.commits, &crews, need, now);
         self.cover(works, &crews, directive);
         directive.experience.gain = self.pacer.gain();
+        directive.experience.has_saved_build = self.pacer.covering.has_been_used;
         directive.experience.locally_saved_time = self.pacer.locally_saved_time();
         if is_beat {
             directive.commits.idle_time = self.pacer.idle_time();

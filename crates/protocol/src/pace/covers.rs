@@ -8,7 +8,7 @@ use hashferry_control::{Level, Order};
 use hashferry_store::Commit;
 
 use super::{Need, Pacer};
-use crate::bounds::MOST_FAILED_COVERS;
+use crate::bounds::{LEAST_EARLY_INTERVAL, MOST_FAILED_COVERS};
 use crate::message::{Commits, CrewView};
 use crate::parity::CoverOrder;
 
@@ -19,6 +19,11 @@ pub struct Covering {
     pub has_commit: bool,
     /// Saves with parity stand in for commits.
     pub(super) is_in_use: bool,
+    pub(super) is_building: bool,
+    /// They have done so in this launch, so the job is a large one.
+    pub has_been_used: bool,
+    /// When the last order for a cover ended. The members' reports take a moment to show that.
+    ended: Duration,
     /// The save at which the ranks are, unless they have been committed since.
     pub newest: Option<Commit>,
     /// The last that has its parity in these sets.
@@ -43,6 +48,10 @@ impl Covering {
         Self { newest, covered, was_building: any, is_due: any && covered.is_none(), lost_round, ..Self::default() }
     }
 
+    pub fn covered_round(&self) -> u64 {
+        self.covered.map_or(0, |save| save.round)
+    }
+
     fn is_possible(&self) -> bool {
         self.has_sets && self.has_commit && self.failures < MOST_FAILED_COVERS
     }
@@ -59,7 +68,10 @@ impl Pacer {
         let is_building =
             crews.iter().any(|crew| crew.is_building) || (covering.was_building && self.restored.is_none());
         let is_large = covering.newest.is_some() || crews.iter().any(|crew| crew.is_disk_small);
-        covering.is_in_use = covering.is_possible() && is_building && is_large;
+        // A cut within an evaluation may lack the room for its second copies too.
+        let is_wanted = if is_building { is_large } else { crews.iter().any(|crew| crew.lacks_disk) };
+        (covering.is_building, covering.is_in_use) = (is_building, covering.is_possible() && is_wanted);
+        covering.has_been_used |= covering.is_in_use;
     }
 
     /// Saves need a commit beneath them, and a small disk has the room for one only early in the build.
@@ -88,6 +100,24 @@ impl Pacer {
         commits.parity.order.is_none() && !self.covering.is_due && !lacks_room(crews)
     }
 
+    /// The cut that is due since the last save or its cover holds many dead bytes. A commit stands for a save with a cover.
+    pub(super) fn renewal(&self, commits: &Commits, crews: &[&CrewView], now: Duration) -> Option<Level> {
+        let is_settled = now - self.safe_since.max(self.covering.ended) >= LEAST_EARLY_INTERVAL;
+        let is_stale = crews.iter().any(|crew| crew.is_save_stale);
+        match self.covering.covered {
+            _ if !self.uses_parity() || !is_settled || self.is_covering(commits) => None,
+            _ if crews.iter().any(|crew| crew.is_save_in_the_way) => Some(Level::Commit),
+            Some(_) => (is_stale && !lacks_room(crews)).then_some(Level::Commit),
+            None => is_stale.then_some(Level::LocalSave),
+        }
+    }
+
+    /// Whether the end of the pruning is to be covered. That cut is small, and frees the rest of the record.
+    pub(super) fn awaits_last_cover(&self, crews: &[&CrewView]) -> bool {
+        let is_pruning = |crew: &&CrewView| crew.is_pruning;
+        self.uses_parity() && self.covering.covered.is_some() && crews.iter().any(is_pruning) && !lacks_room(crews)
+    }
+
     /// The level to order for a cut, and whether it is to be covered.
     pub(super) fn level_to_order(&self, level: Level, need: Option<Need>) -> (Level, bool) {
         match level == Level::Commit && self.uses_parity() && need != Some(Need::Commit) {
@@ -103,6 +133,7 @@ impl Pacer {
 
     /// Orders covers, and settles them. `outcomes` says for each member how it has ended the order under way, if it has.
     pub fn cover(&mut self, commits: &mut Commits, crews: &[&CrewView], outcomes: &[Option<bool>]) {
+        self.covering.ended = if commits.parity.order.is_some() { self.last_look } else { self.covering.ended };
         let is_needed = self.need == Some(Need::Parity) && self.has_caught_up();
         let (covering, parity) = (&mut self.covering, &mut commits.parity);
         match (parity.order, covering.newest) {

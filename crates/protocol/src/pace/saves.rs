@@ -46,9 +46,28 @@ impl Pacer {
         if !self.uses_parity() {
             return is_saved && self.locally_saved_time + age >= LONGEST_UNCOPIED;
         }
-        let is_in_the_way = crews.iter().any(|crew| crew.is_save_in_the_way) && age >= LEAST_EARLY_INTERVAL;
-        let is_late = self.locally_saved_time + age >= LONGEST_UNCOVERED && self.may_cover(commits, crews);
-        is_late || (is_in_the_way && !self.is_covering(commits))
+        self.is_long_unsafe(now) && self.may_cover(commits, crews)
+    }
+
+    /// Whether a lost machine would cost a large job more than it should.
+    fn is_long_unsafe(&self, now: Duration) -> bool {
+        self.locally_saved_time + (now - self.safe_since) >= LONGEST_UNCOVERED
+    }
+
+    /// Whether a large job has its plan, and cuts within its evaluations are kept to one copy. Each is as large as the plan, and
+    /// is of no use once its evaluation has ended.
+    pub(super) fn saves_within_evaluations(&self, now: Duration) -> bool {
+        self.has_large_plan() && self.may_save_locally && !self.is_long_unsafe(now)
+    }
+
+    pub(super) fn has_large_plan(&self) -> bool {
+        self.covering.has_been_used && !self.covering.is_building
+    }
+
+    /// Whether such a job is to be committed as soon as an evaluation ends.
+    pub(super) fn awaits_cheap_commit(&self, crews: &[&CrewView], now: Duration) -> bool {
+        let is_paid_for = self.credit.covers(self.cheap_commit_price(crews).cost);
+        self.has_large_plan() && !self.locally_saved_time.is_zero() && (is_paid_for || self.is_long_unsafe(now))
     }
 
     /// The price of a local save of so many bytes, if that spares most of what their commit would cost.

@@ -104,6 +104,8 @@ impl World {
         let most_millis = if self.parity.has_even_steps { 50 } else { most_millis };
         let (now, are_copies_dear, is_parity_dear) = (self.now, self.are_copies_dear, self.parity.is_dear);
         let (is_disk_tight, place) = (self.parity.is_disk_tight, self.place_of(machine));
+        let [is_pruning, is_built] =
+            [self.parity.is_pruning, self.parity.is_built].map(|it| it.is_some_and(|it| it(now)));
         let Some((crew, view)) = self.crew(machine, epoch) else { return Ok(()) };
         let (store, buddy, rank) =
             (crew.store.clone().expect("it is open"), crew.layout.buddy(place), &mut crew.ranks[post]);
@@ -120,7 +122,8 @@ impl World {
             show_prices(view, cut.as_ref(), are_copies_dear(now));
         }
         if let Some(is_parity_dear) = is_parity_dear {
-            (view.is_building, view.uncovered_bytes) = (true, u64::from(is_parity_dear(now)) << 40);
+            (view.is_building, view.uncovered_bytes) = (!is_built, u64::from(is_parity_dear(now)) << 40);
+            (view.is_pruning, view.is_save_stale) = (is_pruning && !is_built, is_pruning && !is_built);
             let is_tight = is_disk_tight;
             (view.is_disk_tight, view.lacks_disk, view.is_disk_small) = (is_tight, is_tight, is_tight);
         }

@@ -18,6 +18,9 @@ pub struct Exchanges {
     pub is_dear: Option<fn(Duration) -> bool>,
     /// The disks lack the room for second copies.
     pub is_disk_tight: bool,
+    /// By the time, whether the build is being pruned, and whether it has ended.
+    pub is_pruning: Option<fn(Duration) -> bool>,
+    pub is_built: Option<fn(Duration) -> bool>,
     /// The ranks keep in step, so each order is soon obeyed.
     pub has_even_steps: bool,
     /// No link for parity can be opened.

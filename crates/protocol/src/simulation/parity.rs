@@ -234,6 +234,35 @@ fn parity_comes_every_two_minutes_however_dear_and_no_commit_does() {
 }
 
 #[test]
+fn the_pruning_renews_a_stale_cover_however_dear_that_is() {
+    let mut world = covered(1, 4, |_| {}).unwrap();
+    world.parity.is_dear = Some(|_| true);
+    assert!(world.run_until(millis(60_000), |world| world.locally_saved_round() > world.covered_round() + 2).unwrap());
+    let covered = world.covered_round();
+    world.wait(millis(6000)).unwrap();
+    assert_eq!(world.covered_round(), covered);
+    world.parity.is_pruning = Some(|_| true);
+    // The ranks say so at their next safe point, and cut at the one after.
+    world.wait(millis(7000)).unwrap();
+    assert!(world.covered_round() > covered, "{}", world.log(0));
+}
+
+#[test]
+fn a_loss_before_the_first_commit_of_the_plan_goes_back_only_to_the_last_cover() {
+    assert_pass(0..20, |seed| {
+        let mut world = covered(seed, 5, |_| {})?;
+        world.parity.is_built = Some(|_| true);
+        world.are_copies_dear = Some(|_| false);
+        world.wait(millis(500 * seed))?;
+        let safe = world.covered_round().max(world.reported_safe_point());
+        world.destroy(seed as u16 % 5);
+        world.boot_all();
+        world.start_from(safe)?;
+        world.finish_build(None)
+    });
+}
+
+#[test]
 fn a_build_whose_parity_keeps_failing_goes_back_to_commits() {
     let mut world = covered(1, 4, |_| {}).unwrap();
     let covered = world.covered_round();
@@ -284,6 +313,18 @@ fn make_it_a_build(world: &mut World) {
 #[test]
 fn random_schedules_with_parity_keep_every_promise() {
     assert_all_pass(|seed| run_adjusted(seed, 4, make_it_a_build));
+}
+
+#[test]
+fn so_do_those_whose_builds_are_pruned_and_evaluated() {
+    fn make_it_a_job(world: &mut World) {
+        make_it_a_build(world);
+        world.parity.is_pruning = Some(|now| now.as_secs() % 13 >= 4);
+        world.parity.is_built = Some(|now| now.as_secs() % 13 >= 8);
+        world.parity.is_disk_tight = world.rng.bool();
+    }
+    assert_all_pass(|seed| run_adjusted(seed, 4, make_it_a_job));
+    assert_pass(0..100, |seed| run_relaunches_in(seed, make_it_a_job));
 }
 
 #[test]

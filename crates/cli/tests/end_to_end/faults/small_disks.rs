@@ -83,6 +83,67 @@ fn a_small_build_is_saved_on_a_small_disk() {
 }
 
 #[test]
+fn a_resize_or_a_move_that_lacks_the_room_beside_the_old_commit_is_refused() {
+    let scratch = Scratch::new();
+    let Some(mounts) = Namespace::new(&scratch) else { return };
+    scratch.vary("scatter.json", "job.json", json!({"terms": 1_000_000, "evaluations": 1_000_000}));
+    let job = "job.json --shared-storage --dir state/job";
+    mount(&mounts, asked_bytes(&scratch, &format!("{job} -n 4 --machines 4")) + (64 << 10));
+    let stop_after = |words: &str| {
+        let mut run = mounts.start(&format!("solve {job} -n 4 --machines 4"));
+        run.wait_for_log(words);
+        run.launcher().signal(Signal::TERM);
+        run.finish().expect(75, &["stopped on a signal"]);
+    };
+    stop_after("committed round");
+    let refusal = ["too little disk", "with the old commit"];
+    for options in ["-n 6 --machines 4 --resize", "-n 4 --machines 2"] {
+        mounts.start(&format!("solve {job} {options}")).finish().expect(3, &refusal);
+    }
+    stop_after("resumed from");
+}
+
+#[test]
+fn heirs_that_the_state_outgrows_wait_for_the_lost_host() {
+    let program =
+        super::solvers::solver("small_disks::heirs_that_the_state_outgrows_wait_for_the_lost_host", |world| {
+            let mut step: u64 = world.restore_value("step")?.unwrap_or(0);
+            let mut state = world.restore::<u64>("state")?.to_vec();
+            let is_signalled =
+                |world: &mut hashferry::World, name| world.broadcast_value(&std::fs::exists(name).unwrap());
+            while !is_signalled(world, "end")? {
+                state.resize(state.len().max(usize::from(is_signalled(world, "grow")?) << 20), 0);
+                step += 1;
+                state.fill(step);
+                std::thread::sleep(std::time::Duration::from_millis(20));
+                world.safe_point(|save| _ = save.value("step", &step).rewrite("state", &state))?;
+            }
+            Ok(())
+        });
+    let scratch = Scratch::new();
+    let Some(mounts) = Namespace::new(&scratch) else { return };
+    // Each holds two commits of two ranks, and one of four.
+    mounts.run("for k in 0 1 2 3; do mkdir disk-$k && mount -t tmpfs -o size=40m small disk-$k; done");
+    let start = |machine: u16| {
+        let place = format!("--hosts 127.0.0.[1-4] --port 7431 --machine {machine} --dir disk-{machine}/state");
+        let command = format!("run -n 4 --timeout 20s --commit-interval 2s {place} {program}");
+        mounts.start_after("export HASHFERRY_SECRET='a secret of the tests'", &command)
+    };
+    let mut hosts: Vec<_> = (0..4).map(start).collect();
+    hosts[0].wait_for_log("committed round");
+    hosts.pop();
+    hosts[0].wait_for_log("resumed from");
+    scratch.write("grow", "");
+    hosts[0].wait_for_log("the others cannot take over: too little disk");
+    scratch.write("end", "");
+    hosts.push(start(3));
+    for host in hosts {
+        let log = host.finish().expect(0, &[]).stderr;
+        assert!(!log.contains("No space left"), "{log}");
+    }
+}
+
+#[test]
 fn a_write_that_fills_the_disk_can_be_resumed_and_leaves_room() {
     let program =
         super::solvers::solver("small_disks::a_write_that_fills_the_disk_can_be_resumed_and_leaves_room", |world| {
