@@ -50,7 +50,7 @@ class Job:
         self.hosts: dict[int, subprocess.Popen[str]] = {}
         # When each reply came, to any client.
         self.replies: list[float] = []
-        self.wrong = 0
+        self.wrong, self.is_shaped = 0, bool(args.mbit)
         for host in range(args.hosts):
             self.start(host, ["--hosts", ",".join(map(address, range(args.hosts))), "--machine", str(host)])
         for _ in range(CLIENTS):
@@ -90,8 +90,13 @@ class Job:
         shutil.rmtree(self.folder / str(host))
 
     def join(self, host: int) -> None:
+        if self.is_shaped:
+            rule = f"tc filter add dev lo parent 1: protocol ip u32 match ip dst {address(host)} flowid 1:1"
+            subprocess.run(rule.split(), check=True)
         self.start(host, ["--hosts", address(max(self.hosts)), f"--join={address(host)}"])
         wait_until(lambda: "resumed from" in (self.folder / f"{host}.log").read_text())
+        if self.is_shaped:
+            subprocess.run("tc filter del dev lo parent 1:".split(), check=True)
 
     def gaps_around(self, event: Callable[[int], None], host: int) -> tuple[float, list[float]]:
         """How long the event took, and the times between replies until each client has had two more."""
@@ -108,12 +113,16 @@ def main() -> int:
     parser.add_argument("--example", default="ising-10m")
     parser.add_argument("--hosts", type=int, default=4)
     parser.add_argument("--processes", type=int, default=20)
+    parser.add_argument("--mbit", type=int, help="what a joiner can receive until it is in, in Mbit/s")
     parser.add_argument("--folder", type=Path, help="a folder on the disk to use")
     args = parser.parse_args()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     if socket.if_nameindex() != [(1, "lo")]:
         parser.error("this changes the loopback, so run it in a network namespace of its own")
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+    if args.mbit:
+        subprocess.run("tc qdisc add dev lo root handle 1: htb".split(), check=True)
+        subprocess.run(f"tc class add dev lo parent 1: classid 1:1 htb rate {args.mbit}mbit quantum 1500".split(), check=True)
     with tempfile.TemporaryDirectory(dir=args.folder) as folder, ExitStack() as stack:
         job = Job(args, Path(folder), stack)
         wait_until(lambda: len(job.replies) > 2 * CLIENTS)

@@ -175,6 +175,8 @@ pub struct Outcome {
     pub result: Option<Vec<u8>>,
     /// The lowest machine that took part to the end. Where hosts share a log, it prints the result.
     pub first_machine: u16,
+    /// How many the job has, with any that have joined.
+    pub machines: u16,
     /// Each field's largest value over the ranks.
     pub max: Stats,
     /// Each field's [median](crate::Totals::median).

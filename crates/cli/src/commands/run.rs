@@ -61,10 +61,10 @@ pub fn run(Run { command, accept_changes, files, options }: &Run) -> Result<()> 
     launcher.other_input = (launcher.machine > 0).then(|| cluster.other_input(None)).transpose()?;
     launcher.launch.barred_by = Some(Barrier::key(&launcher.launch.identity));
     let finished = launcher.run(None, |_| Ok(()))?;
-    finished.deliver(|outcome| outcome.map_or(Ok(()), |outcome| show(&outcome, options, &cluster, launched)))
+    finished.deliver(|outcome| outcome.map_or(Ok(()), |outcome| show(&outcome, options, launched)))
 }
 
-fn show(outcome: &Outcome, options: &Options, cluster: &Cluster<'_>, launched: Instant) -> Result<()> {
+fn show(outcome: &Outcome, options: &Options, launched: Instant) -> Result<()> {
     let (result, result_bytes) = match outcome.result.clone().map(String::from_utf8).transpose() {
         Ok(text) => (text, None),
         Err(error) => (None, Some(error.into_bytes())),
@@ -73,7 +73,7 @@ fn show(outcome: &Outcome, options: &Options, cluster: &Cluster<'_>, launched: I
         result,
         result_bytes,
         seconds: Seconds { total: launched.elapsed().as_secs_f64() },
-        usage: Usage::new(outcome, options.processes, cluster.machines()),
+        usage: Usage::new(outcome, options.processes),
     };
     if options.json {
         return print(finished.text(true));

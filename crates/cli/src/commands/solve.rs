@@ -99,7 +99,7 @@ pub fn solve(arguments: &Solve) -> Result<()> {
         let solved = Solved {
             results: Results::new(&answer, &[])?,
             seconds: Seconds::new(answer, loading.unwrap_or(0.0), launched),
-            usage: Usage::new(&outcome, options.processes, cluster.machines()),
+            usage: Usage::new(&outcome, options.processes),
         };
         if options.json {
             return print_json(&solved);

@@ -44,7 +44,8 @@ struct MachineShare {
 }
 
 impl Usage {
-    pub fn new(outcome: &Outcome, processes: u32, machines: u32) -> Self {
+    pub fn new(outcome: &Outcome, processes: u32) -> Self {
+        let machines = u32::from(outcome.machines);
         let spread = |field: fn(&Stats) -> u64| Spread { max: field(&outcome.max), median: field(&outcome.median) };
         let sum = &outcome.sum;
         let agents = outcome.agent_peak_rss_bytes * u64::from(machines);

@@ -152,15 +152,20 @@ impl Leader {
             self.membership.entries.get(machine).is_some_and(|entry| entry.heard > since + config.beat())
         };
         let here = Vec::from_iter(self.membership.fresh(now, config.lull()));
-        match lost.first().filter(|_| *role == Role::Any) {
+        // Its successor's points would take the place of its own.
+        let is_reader = |place: u16| config.has_reader && place == 0;
+        let vouch = |place| format!("If {} is gone for good, say so with --in-place-of", config.host(place));
+        match lost.iter().min_by_key(|place| is_reader(**place)).filter(|_| *role == Role::Any) {
             _ if !rest.iter().all(is_there) => Err(None),
+            Some(&place) if is_reader(place) => {
+                Err(Some(format!("{} reads the points, and is away. {}", config.host(place), vouch(place))))
+            }
             Some(&place) if self.can_do_without(place, &here) => Ok(self.list.replacing(place, name)),
             Some(_) if self.attempt.is_some() || self.directive.waiting.is_none() => Err(None),
             Some(&place) => Err(Some(format!(
-                "the job waits for {}, and the hosts away may hold what the others lack. Start them with their folders. \
-                 If {} is gone for good, say so with --in-place-of",
+                "the job waits for {}, and the hosts away may hold what the others lack. Start them with their folders. {}",
                 config.name_hosts(&lost),
-                config.host(place)
+                vouch(place)
             ))),
             None if !config.is_majority(here.len()) => {
                 Err(Some(format!("the job waits for {}", config.name_hosts(&lost))))

@@ -50,6 +50,7 @@ pub fn outcome(config: &Config, works: &[(&Report, &Work)], restarts: u32, resum
     Box::new(Outcome {
         result: crews().find_map(|crew| crew.result.as_deref().cloned()),
         intake: crews().find_map(|crew| crew.intake),
+        machines: config.machines(),
         first_machine: works.iter().map(|(report, _)| report.from.machine).min().unwrap_or(0),
         max,
         median,

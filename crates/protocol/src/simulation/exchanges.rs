@@ -43,6 +43,7 @@ struct Part {
 
 impl World {
     pub fn begin_exchange(&mut self, machine: u16, order: Order, machines: Vec<u16>, exchange: Arc<Exchange>) {
+        let machines = Vec::from_iter(machines.into_iter().map(|place| self.host_at(machine, place)));
         let (sent, announcement) = (vec![VecDeque::new(); machines.len()], Announcement::default());
         let part = Part { machines, exchange, steps: 0, last_step: self.now, announcement, changes: None, sent };
         self.parity.parts.insert((order, machine), part);
@@ -100,7 +101,8 @@ impl World {
 
     pub fn rebuild(&mut self, machine: u16, epoch: Epoch, rebuild: Rebuild) -> io::Result<()> {
         let Some(store) = self.crew(machine, epoch).and_then(|(crew, _)| crew.store.clone()) else { return Ok(()) };
-        let chain = [&[machine], &rebuild.helpers[..]].concat();
+        let chain =
+            Vec::from_iter([machine].into_iter().chain(rebuild.helpers.iter().map(|it| self.host_at(machine, *it))));
         let mut bytes: Option<Vec<u8>> = None;
         for pair in chain.windows(2).rev() {
             let (helper, can_reach) = (pair[1], self.are_joined(pair[0], pair[1]));

@@ -7,10 +7,11 @@ use fastrand::Rng;
 use hashferry_control::wire;
 
 use super::joining::{host_named, name_of};
+use super::parity::make_it_a_build;
 use super::schedules::assert_pass;
-use super::world::{Checked, TIMEOUT, World, millis};
+use super::world::{Checked, Due, TIMEOUT, World, millis};
 use crate::mutation::{Mutation, plant};
-use crate::{Application, Decision, Error, ErrorKind, Event, Gossip, Node, Pace, Role, Verdict};
+use crate::{Application, Decision, Error, ErrorKind, Event, Gossip, Node, Pace, Rebuild, Role, Verdict};
 
 /// A job that has made a commit, and has most of a minute's work left.
 fn running(seed: u64, machines: u16, pace: Pace) -> World {
@@ -178,6 +179,52 @@ fn a_host_that_has_been_replaced_is_told_so_and_may_join_again() {
         assert!(world.pass_until(10 * TIMEOUT, |world| world.is_seated(0)).unwrap());
         world.succeed_on(&[heir, 1, 2, 0]);
     }
+}
+
+/// The attempts that follow a report of a replaced host, which another has held up and now passes on.
+fn attempts_after_a_late_report() -> usize {
+    let mut world = running(15, 4, EACH_ROUND);
+    let mut late = world.agent(0).unwrap().node.reports().find(|it| it.from.machine == 3).unwrap().clone();
+    world.destroy(3);
+    world.take_in(Role::Any);
+    (late.serial, late.work) = (u64::MAX, None);
+    let since = world.now;
+    world.deliver(0, Due::Gossip(1, Gossip::Report(Arc::new(late))));
+    world.pass(2 * TIMEOUT).unwrap();
+    world.attempts_since(since)
+}
+
+#[test]
+fn a_replaced_host_is_not_heard_through_others() {
+    assert_eq!(attempts_after_a_late_report(), 0);
+    plant(Some(Mutation::HeedAnyList));
+    assert_ne!(attempts_after_a_late_report(), 0);
+}
+
+#[test]
+fn hosts_join_beyond_a_full_mesh_and_several_cost_one_restart() {
+    let mut world = World::new(16, 15, 40, EACH_ROUND);
+    world.work_time = 2 * TIMEOUT;
+    world.boot_all();
+    world.commit_more(1);
+    let (since, added) = (world.now, [(); 5].map(|()| world.join(Role::Worker)));
+    assert!(world.pass_until(10 * TIMEOUT, |world| added.iter().all(|host| world.is_seated(*host))).unwrap());
+    assert_eq!((world.attempts_since(since), world.ranks_on(added[4])), (1, 2));
+    world.destroy(0);
+    world.take_in(Role::Any);
+    world.succeed_on(&world.present_hosts());
+}
+
+#[test]
+fn the_host_that_reads_the_points_is_replaced_only_on_the_users_word() {
+    let mut world = World::new(17, 3, 12, EACH_ROUND);
+    (world.work_time, world.config.has_reader) = (2 * TIMEOUT, true);
+    world.boot_all();
+    world.commit_more(1);
+    world.destroy(0);
+    let heir = world.join(Role::Any);
+    world.pass(5 * TIMEOUT).unwrap();
+    assert!(world.joining.applicants[&heir].1.as_ref().is_some_and(|why| why.contains("host0 reads the points")));
 }
 
 /// Whether the first hosts make an attempt by themselves, once all have been replaced.
@@ -363,11 +410,12 @@ fn a_death_or_a_cut_at_any_step_of_a_join_loses_no_commit() {
 }
 
 /// Hosts join and fail at random. One disk at a time is lost, and hosts that have been replaced keep coming back.
-fn run_schedule(seed: u64) -> Checked {
+fn run_schedule(seed: u64, adjust: fn(&mut World)) -> Checked {
     let mut rng = Rng::with_seed(seed);
     let pace = [Pace::Timed, EACH_ROUND, EACH_ROUND, Pace::EveryRounds(5)][rng.usize(..4)];
     let mut world = World::new(rng.u64(..), [1, 2, 3, 3, 3, 4, 5][rng.usize(..7)], rng.u32(1..14), pace);
     (world.loss_percent, world.work_time) = ([0, 0, 1, 5, 20][rng.usize(..5)], TIMEOUT);
+    adjust(&mut world);
     world.boot_all();
     let (mut destroyed, mut harmed) = (Vec::new(), None);
     for _ in 0..rng.u32(1..50) {
@@ -412,7 +460,19 @@ fn run_schedule(seed: u64) -> Checked {
 
 #[test]
 fn random_schedules_with_joins_keep_every_promise() {
-    assert_pass(0..300, run_schedule);
+    assert_pass(0..200, |seed| run_schedule(seed, |_| {}));
+}
+
+#[test]
+fn random_joins_in_a_build_with_saves_and_parity_keep_every_promise() {
+    assert_pass(0..100, |seed| run_schedule(seed, make_it_a_build));
+}
+
+#[test]
+fn random_joins_keep_every_promise_if_the_job_may_build_again_and_takes_over_early() {
+    assert_pass(0..100, |seed| {
+        run_schedule(seed, |world| (world.config.rebuild, world.config.timeout) = (Rebuild::IfQuick, 6 * TIMEOUT))
+    });
 }
 
 /// Whatever decodes is either passed over, or taken without a panic. Only a host with the secret can send these.

@@ -304,7 +304,7 @@ fn a_build_that_keeps_losing_disks_still_gets_further_with_no_commit() {
     }
 }
 
-fn make_it_a_build(world: &mut World) {
+pub fn make_it_a_build(world: &mut World) {
     world.config.pace = Pace::Timed;
     world.are_copies_dear = Some(|now| now.as_secs() % 11 < 9);
     world.parity.is_dear = Some(|now| now.as_secs() % 7 < 2);

@@ -37,6 +37,7 @@ fn a_build_that_outgrows_its_hosts_waits_for_more_and_keeps_its_bits() {
         for result in hosts.into_iter().map(|host| host.finish().json()) {
             assert_eq!(result_bits(&result), bits);
             assert!(result["resumed_from_round"].as_u64() > Some(0) && result["restarts"] == 0, "{result}");
+            assert_eq!(result["machines"], 4);
         }
     });
 }
