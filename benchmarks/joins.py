@@ -59,7 +59,9 @@ class Job:
 
     def spawn(self, arguments: list[str], pipes: int, log: int | IO[str]) -> subprocess.Popen[str]:
         secret = dict(os.environ, HASHFERRY_SECRET=f"the secret of {self.folder}")
-        child = subprocess.Popen([self.binary, *arguments], stdin=pipes, stdout=pipes, stderr=log, text=True, env=secret)
+        child = subprocess.Popen(
+            [self.binary, *arguments], stdin=pipes, stdout=pipes, stderr=log, text=True, env=secret
+        )
         self.stack.callback(child.wait)
         self.stack.callback(child.kill)
         return child
@@ -96,7 +98,7 @@ class Job:
         self.start(host, ["--hosts", address(max(self.hosts)), f"--join={address(host)}"])
         wait_until(lambda: "resumed from" in (self.folder / f"{host}.log").read_text())
         if self.is_shaped:
-            subprocess.run("tc filter del dev lo parent 1:".split(), check=True)
+            subprocess.run(["tc", "filter", "del", "dev", "lo", "parent", "1:"], check=True)
 
     def gaps_around(self, event: Callable[[int], None], host: int) -> tuple[float, list[float]]:
         """How long the event took, and the times between replies until each client has had two more."""
@@ -121,8 +123,10 @@ def main() -> int:
         parser.error("this changes the loopback, so run it in a network namespace of its own")
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
     if args.mbit:
-        subprocess.run("tc qdisc add dev lo root handle 1: htb".split(), check=True)
-        subprocess.run(f"tc class add dev lo parent 1: classid 1:1 htb rate {args.mbit}mbit quantum 1500".split(), check=True)
+        subprocess.run(["tc", "qdisc", "add", "dev", "lo", "root", "handle", "1:", "htb"], check=True)
+        subprocess.run(
+            f"tc class add dev lo parent 1: classid 1:1 htb rate {args.mbit}mbit quantum 1500".split(), check=True
+        )
     with tempfile.TemporaryDirectory(dir=args.folder) as folder, ExitStack() as stack:
         job = Job(args, Path(folder), stack)
         wait_until(lambda: len(job.replies) > 2 * CLIENTS)
