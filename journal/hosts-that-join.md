@@ -30,3 +30,48 @@ Invariants:
 3. The list never gets shorter. A longer one always wins, so a stale leader cannot unlist a folder that has voted.
 4. Unasked, a place is given away only if the rest are a quorum and lack no rank. "Every host is here" relaxes the rules of votes, and unreachable is not gone.
 5. A joiner's own faults before its first run end the joiner, and not the job.
+
+## Choices
+
+None of the losers was built.
+
+| question | chosen | and not |
+| --- | --- | --- |
+| Where is the list kept? | In a file beside the ledger, and flooded. | In the ledger, with a commit for each change. A list of 1,000 names does not fit in its 2 KB, and an idle or outgrown job makes no commits. |
+| How do agents take up a longer list? | They swap their configuration between attempts, or in one if only names change. | By starting afresh with it, as a relaunch does. That drops the stocks and the trust in the last commit, so growth would take two restarts, and a full survey. |
+| When does a list get longer? | Once the joiner has enrolled. | At its application. A joiner that then died would leave three hosts with a list of four, and one host with a list of two. |
+| How many hosts change at once? | Places are given one at a time, and one attempt may take in several. | One an attempt. The quorum has none of the changed folders, so it is a majority of both lists however many there are. Doubling 128 hosts would take 128 moves, and an outgrown job could finish none of the first 127. |
+| How do two agents know that they are of one launch? | Their lists share a digest, present or former. | A digest of the first list in the handshake. A host that is given the present list by hand would be refused. |
+| What if a candidate dies? | Those behind it move up, and start afresh with their new numbers. | Leaving a gap. Each vacant place would count against every majority. |
+
+## What the simulation found
+
+Hosts there have numbers of their own, apart from their places, so that a replaced one can run beside its heir.
+
+| it showed as | cause | rule |
+| --- | --- | --- |
+| A replacement became a fifth host, beside a dead one. | The dead host's last report arrived after the application. | Each host must be heard a whole beat later. |
+| `the last commit cannot be recovered`, with two joiners and both copies of a rank only away | The first rule was "a quorum, and no rank is known to be lacking". A place was given before the survey could know. | The last attempt must have found every rank without that host. |
+| `only half of the job's folders have a vote` | A host was replaced, and another lost its disk before the heir had caught up. The replaced one had a vote, and was turned away. | `--in-place-of` may displace a joiner that has yet to run, while the job waits. |
+| Two halves kept dropping each other's candidates. | Half of the hosts count as a quorum for speaking. | Only a majority drops one. |
+
+One more was found on paper. Until the first commit on a longer list, a folder that enrols gets no vote on the shorter one, even as a replacement.
+So an idle job that had grown from three hosts to five could not outlast two of the three. It now owes a commit, which rank 0 makes on an empty request, as it does to mend an only copy.
+
+Four planted bugs are caught: counting a fenced folder, giving any silent host's place away, heeding another edition, and skipping that commit.
+With the first, the three replaced hosts of a job resume by themselves behind its reported commits.
+
+**A wrong guess.** The hard part was expected to be the votes, and no line of the census or of the rules of recovery changed. The faults above all lay in when a place is given away.
+
+## Figures
+
+[The manual](../docs/recovery-figures.md#hosts-that-join) has the gaps. Before, there was no figure: a new name was refused, and more hosts took a relaunch.
+A joiner at 100 Mbit/s takes 12 to 15 s for 95 MiB, where the link alone needs 8, and replies go on meanwhile. The gap for a lost host is the usual wait for a silent one, with a restart.
+All of that is from one machine with a load of over 100. Nothing was run on separate machines, or above `ising-10m`.
+
+## What is left
+
+- A build that lacks the disk for second copies cannot make the commit that it owes. It needs a majority of its earlier hosts until it has finished.
+- A further worker changes every rank's home, so most of the state moves, though behind the job.
+- A list never gets shorter while the job runs. A drained host's place stays until another takes it.
+- A joiner cannot name its rack.
