@@ -14,11 +14,16 @@ from pathlib import Path
 import calm
 import faults
 import gaps
+import joins
+import twins
 from hosts import shell
 from judge import Judge
 from progress import longest_gap
 from setting import Stuck
 from trial import Trial
+
+SHORT_JOBS = {"calm": calm.check, "twins": twins.check}
+NEWS = ["takes the place", "has joined the job, which", "goes on after"]
 
 
 def storm(trial: Trial, seconds: float) -> None:
@@ -31,7 +36,7 @@ def storm(trial: Trial, seconds: float) -> None:
             trial.finish()
             trial.begin_anew()
         else:
-            (gaps if "gaps" in trial.tags else faults).strike(trial)
+            (gaps if "gaps" in trial.tags else joins if "join" in trial.tags else faults).strike(trial)
     trial.finish()
 
 
@@ -49,6 +54,7 @@ def counts(trial: Trial, judge: Judge) -> dict[str, object]:
         "peak": max((round(event["share"], 2) for event in judge.of_kind("peak")), default=0),
         "local_saves": distinct("] local save"),
         "rebuilt": distinct("from parity"),
+        "seen": {words: distinct(words) for words in NEWS if distinct(words)},
         "seconds": round(time.time() - trial.record.start),
     }
 
@@ -59,7 +65,7 @@ def perform(options: argparse.Namespace, folder: Path) -> tuple[dict[str, object
     trial.prepare()
     threading.Thread(target=trial.watch_memory, daemon=True).start()
     try:
-        storm(trial, options.seconds * (2 if trial.is_local or trial.has_parity else 1))
+        storm(trial, options.seconds * (2 if trial.is_local or trial.has_parity or "join" in trial.tags else 1))
     except Stuck as stuck:
         found.append(f"STUCK {stuck}")
         for disk in trial.disks:
@@ -82,11 +88,10 @@ def perform(options: argparse.Namespace, folder: Path) -> tuple[dict[str, object
 
 def within_namespaces(options: argparse.Namespace, folder: Path) -> int:
     shell("ip link set lo up")
-    if options.name.startswith("calm"):
-        count, found = calm.run(
-            options.name, [options.binary, options.trusted, options.released], folder, options.seconds
-        )
-        summary: dict[str, object] = {"jobs": count}
+    if check := SHORT_JOBS.get(options.name.split("-")[0].split("+")[0]):
+        binaries = [options.binary, options.trusted, options.released]
+        count, found = calm.run(check, options.name, binaries, folder, options.seconds)
+        summary: dict[str, object] = {"jobs": count, "seen": twins.SEEN}
     else:
         summary, found = perform(options, folder)
     print(json.dumps({"name": options.name, "build": options.binary.parent.name, "found": found[:8], **summary}))

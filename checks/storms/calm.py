@@ -5,13 +5,14 @@ import re
 import shutil
 import subprocess
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from random import Random
 
 import jobs
 from answers import differences
 
+Check = Callable[[str, Path, Path, Path, Path], Iterator[str]]
 # The terms and the processes to draw from, by the words of a name.
 SIZES = {
     "calm": ([100, 2_000, 20_000, 20_000, 150_000], [1, 1, 2, 3, 4, 5, 7, 8, 12, 16, 19, 33, 40, 67, 70]),
@@ -31,6 +32,16 @@ def draw_job(draw: Random, trusted: Path, folder: Path, sizes: list[int] = SIZES
     return job | draw.choice([{}, {}, {}, *extras])
 
 
+def with_estimate(name: str, job: jobs.Job) -> jobs.Job:
+    return job | {"estimate": True, "errors": True} if "estimate" in name and job["kind"] == "pauli" else job
+
+
+def changed_by_estimate(new: Path, processes: int, job: jobs.Job, answers: str, folder: Path) -> set[str]:
+    without = json.loads(jobs.run(new, f"solve JOB -n {processes} --no-commit", jobs.plain(job), folder).stdout)
+    pairs = zip(without["evaluations"], json.loads(answers), strict=True)
+    return {name for one, other in pairs for name in one if one[name] != other.get(name)}
+
+
 def kill_at(binary: Path, words: str, round_: int, folder: Path) -> None:
     """Kills a launch once it has reported that round."""
     command = [str(binary), "solve", *words.replace("JOB", "aside.json").split()]
@@ -42,13 +53,13 @@ def kill_at(binary: Path, words: str, round_: int, folder: Path) -> None:
 
 def check(name: str, new: Path, trusted: Path, released: Path, folder: Path) -> Iterator[str]:
     draw = Random(name)
-    sizes, counts = SIZES[name.split("-")[0]]
-    job = draw_job(draw, trusted, folder, sizes)
+    sizes, counts = SIZES[name.split("-")[0].replace("+estimate", "")]
+    job = with_estimate(name, draw_job(draw, trusted, folder, sizes))
     (folder / f"{name}.json").write_text(json.dumps(job))
     processes = draw.choice(counts)
-    right = jobs.run(trusted, "solve JOB -n 1 --no-commit", job, folder)
+    right = jobs.run(trusted, "solve JOB -n 1 --no-commit", jobs.plain(job), folder)
     answers, rounds = set[str](), 1
-    for way in ["ample", "tight", "upgraded"] * (not right.returncode):
+    for way in ["ample", "tight", "upgraded"][: 3 - ("estimate" in job)] * (not right.returncode):
         shutil.rmtree(folder / "state", ignore_errors=True)
         words, budget = f"JOB -n {processes} --machines {draw.randint(1, min(processes, 7))} --dir state", None
         words += draw.choice([" --no-commit", ""] if way == "ample" else [" --commit-every 2", " --commit-every 9"])
@@ -75,9 +86,11 @@ def check(name: str, new: Path, trusted: Path, released: Path, folder: Path) -> 
             yield f"MEMORY {words}: {result['peak_rss_bytes']}"
     shutil.rmtree(folder / "state", ignore_errors=True)
     yield from [f"BITS differ at P={processes}"] * (len(answers) > 1)
+    if "estimate" in job and answers and (names := changed_by_estimate(new, processes, job, answers.pop(), folder)):
+        yield f"BITS of {names} change with the estimate at P={processes}"
 
 
-def run(name: str, binaries: list[Path], folder: Path, seconds: float) -> tuple[int, list[str]]:
+def run(check: Check, name: str, binaries: list[Path], folder: Path, seconds: float) -> tuple[int, list[str]]:
     deadline, count, found = time.time() + seconds, 0, list[str]()
     new, trusted, released = binaries
     while time.time() < deadline:

@@ -57,7 +57,7 @@ class Dialogue:
         if self.draw.random() < self.build_share:
             self.build = self.draw.randrange(len(trial.builds))
             trial.record.add("build", build=self.build)
-            self.write({"build": trial.builds[self.build]})
+            self.write(trial.build_line(self.build))
             return [self.build, BUILD_LINE]
         index = self.draw.randrange(len(trial.points))
         self.write(trial.points[index])
@@ -110,7 +110,7 @@ class Dialogue:
 def keep_asking(trial: "Trial", number: int, draw: Random) -> None:
     """Runs `ask` again and again, each time with other hosts to call."""
     while not (trial.is_ending or trial.is_over):
-        hosts = draw.sample(range(trial.count), draw.randint(min(2, trial.count), trial.count))
+        hosts = draw.sample(present := list(trial.hosts), draw.randint(min(2, len(present)), len(present)))
         names = ",".join(map(trial.name_of, hosts))
         dialogue = Dialogue(trial, draw, number < trial.builders, draw.choice([3, 10, 100]))
         command = [str(trial.new), *f"ask job.json --hosts {names} --port 22000 --secret-file secret".split()]

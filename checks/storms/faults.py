@@ -51,7 +51,7 @@ def slow_link(host: int, rate: str) -> Iterator[None]:
 
 def cut_power(trial: Trial, hosts: list[int]) -> None:
     """Shared storage outlives single hosts."""
-    disks = [trial.disk(host) for host in hosts if not trial.is_shared] or trial.disks * (len(hosts) == trial.count)
+    disks = [trial.disk(host) for host in hosts if not trial.is_shared] or trial.disks * (hosts == trial.hosts)
     for host in hosts:
         trial.launchers[host].halt()
     for disk in disks:
@@ -231,7 +231,7 @@ def damage(trial: Trial, host: int, draw: Random) -> None:
 
 
 def power_all(trial: Trial, host: int, draw: Random) -> None:
-    cut_power(trial, list(range(trial.count)))
+    cut_power(trial, list(trial.hosts))
 
 
 def stop_all(trial: Trial, host: int, draw: Random) -> None:
@@ -267,8 +267,8 @@ OF_A_DISK: list[Fault] = [hang_disk, fill_disk]
 
 
 def apply(trial: Trial, fault: Fault, host: int, draw: Random) -> None:
-    hosts = set(range(trial.count)) if fault in (power_all, stop_all, resize, upgrade) else {host}
-    if trial.has_finished() and fault is not upgrade:
+    hosts = set(trial.hosts) if fault in (power_all, stop_all, resize, upgrade) else {host}
+    if (trial.has_finished() and fault is not upgrade) or host not in trial.hosts:
         return
     trial.away |= hosts
     trial.record.add("fault", name=fault.__name__, hosts=sorted(hosts))

@@ -114,6 +114,11 @@ def synthetic(draw: Random, terms: int) -> Job:
     return job | {"layers": min(1500, 12 * job["one_in"]), "evaluations": 12, "spread": draw.choice([0, 4])}
 
 
+def plain(job: Job) -> Job:
+    """Without the fields that change no value, and that the trusted build may not know."""
+    return {name: part for name, part in job.items() if name not in ("estimate", "takes_gates")}
+
+
 def run(binary: Path, words: str, job: Job, folder: Path, lines: str = "") -> subprocess.CompletedProcess[str]:
     (folder / "aside.json").write_text(json.dumps(job))
     command = [str(binary), *words.replace("JOB", "aside.json").split(), "--json"]

@@ -27,9 +27,11 @@ class Judge:
         self.launched, self.hosts, self.at_launch = dict[int, int](), dict[int, int](), dict[int, set[int]]()
         self.resizes, self.outbid = self.of_kind("resize"), {event["life"] for event in self.of_kind("replaced")}
         self.statuses = {event["life"]: event["status"] for event in self.of_kind("exit")}
+        self.turns, self.first_answers = self.resizes + self.of_kind("anew"), dict[tuple[int, int, int], Event]()
         self.compared = self.to_the_bit = 0
 
     def output(self, binary: Path, words: str, job: jobs.Job, lines: str = "") -> list[Answer]:
+        job = jobs.plain(job) if binary == self.trial.trusted else job
         done = jobs.run(binary, words, job, self.trial.folder, lines)
         if done.returncode:
             raise Stuck(f"undisturbed `{words}` exited with {done.returncode}: {done.stderr[-600:]}")
@@ -41,7 +43,7 @@ class Judge:
             lines = "".join(json.dumps({"grow": step, "at": "start"}) + "\n" for step in trial.steps)
             return self.output(binary, words + " --points -", trial.job, lines)[1:-1]
         if trial.mode == "points":
-            job, lines = trial.job | {"parameters": trial.builds[build]}, "\n".join(map(json.dumps, trial.points))
+            job, lines = trial.job | trial.changes(build), "\n".join(map(json.dumps, trial.points))
             ready, *answers, _ = self.output(binary, words + " --points -", job, lines + "\n")
             return [*answers, ready]
         return self.output(binary, words, trial.job)
@@ -52,13 +54,13 @@ class Judge:
     def run_reference(self, build: int) -> list[Answer]:
         """The plain solver is too slow for large jobs and for growth, so the trusted build's one process stands in."""
         trial = self.trial
-        if trial.mode == "hoard":
-            return [{"result": trial.hoard.answer()}]
+        if trial.mode == "solver":
+            return [{"result": trial.program.exact_result()}]
         if trial.terms > 100_000 or trial.mode == "grow":
             return self.replies(trial.trusted, 1, build)
         if trial.mode != "points":
             return self.output(trial.trusted, "reference JOB", trial.job)
-        job = trial.job | {"parameters": trial.builds[build], "evaluate_at": trial.points}
+        job = trial.job | trial.changes(build) | {"evaluate_at": trial.points}
         (result,) = self.output(trial.trusted, "reference JOB", job)
         return [*result["evaluations"][1:], {"terms": result["terms"], "pairs": result["pairs"]}]
 
@@ -86,6 +88,13 @@ class Judge:
         """A client may outlive a resize."""
         later = [event["processes"] for event in self.resizes if event["time"] < answer["time"]]
         return [*later[::-1][:2], answer["size"]] if self.trial.way == "serve" else [answer["size"]]
+
+    def repeats(self, event: Event) -> Iterator[str]:
+        """A build that was carried has bits of its own, but keeps them from one launch to the next."""
+        since = sum(each["time"] < event["time"] for each in self.turns)
+        first = self.first_answers.setdefault((since, event["size"], event["key"][1]), event)
+        if json.loads(first["line"]) != json.loads(event["line"]) and self.trial.way == "pipe":
+            yield f"BITS {event['key']} differ from those at {first['time']}s"
 
     def printed_files(self) -> Iterator[str]:
         """Each launch prints the file's replies from the first on, and some launch of a finished job prints all."""
@@ -137,7 +146,12 @@ class Judge:
     def of_event(self, event: Event, is_carried: bool) -> Iterator[str]:
         """Work that `is_carried` from another release or P has last bits of its own."""
         trial, kind, line = self.trial, event["kind"], event.get("line", "")
-        if kind == "log" and ALARM.search(line) and not ("pair" in trial.tags and "builds again" in line):
+        if (
+            kind == "log"
+            and line.startswith("hashferry")
+            and ALARM.search(line)
+            and not ("pair" in trial.tags and "builds again" in line)
+        ):
             yield f"ALARM {line}"
         elif kind == "ready" and trial.way == "serve" and trial.mode != "grow":
             yield from self.answer(json.loads(line), (event["build"], -1), None)
@@ -145,11 +159,12 @@ class Judge:
             yield f"STEPS LOST: {line} after {event['steps']}"
         elif kind == "answer" and event["key"][0] >= 0:
             yield from self.answer(json.loads(line), event["key"], None if is_carried else self.sizes(event))
+            yield from self.repeats(event) if is_carried and trial.mode == "points" and not trial.build_share else ()
         elif kind == "last" and "processes" not in json.loads(line):
             yield f"EXTRA LINE {line}"
         elif kind == "out" and '"processes"' in line:
             yield from self.result(result := json.loads(line))
-            if trial.mode == "hoard":
+            if trial.mode == "solver":
                 yield from self.answer({"result": result.get("result", "").strip()}, (0, 0), None)
             elif trial.mode not in ("points", "grow"):
                 yield from self.answer(result, (0, 0), None if is_carried else [result["processes"]])
@@ -161,8 +176,8 @@ class Judge:
             yield f"GAP {event}"
         elif kind == "peak" and event["share"] > 1:
             yield f"MEMORY {event}"
-        elif kind == "exit" and not event["is_killed"] and event["status"] not in (0, 75) and not trial.is_mpi:
-            yield from [f"STATUS {event}"] * (event["life"] not in self.outbid)
+        elif kind == "exit" and not event["is_killed"] and event["status"] not in (0, 75):
+            yield from [f"STATUS {event}"] * (event["life"] not in self.outbid and not trial.is_excused(event["life"]))
 
     def of_kind(self, kind: str) -> list[Event]:
         return [event for event in self.events if event["kind"] == kind]
@@ -170,6 +185,8 @@ class Judge:
     def findings(self) -> Iterator[str]:
         trial = self.trial
         yield from losses(self.events)
+        if trial.mode == "solver":
+            yield from (f"WRONG {what}" for what in trial.program.differences(self.reference(0)[0]["result"]))
         yield from self.printed_files() if trial.way == "file" else ()
         yield from self.latest_builds() if (trial.way, trial.mode, trial.builders) == ("serve", "points", 1) else ()
         is_old = is_carried = bool(self.of_kind("upgrade")) or trial.is_old()
@@ -178,5 +195,6 @@ class Judge:
                 is_carried = is_old
             is_old &= event["kind"] != "upgrade"
             is_carried |= event["kind"] == "resize" and trial.mode != "points"
+            is_carried |= "goes on after" in event.get("line", "")
             if not is_old:
                 yield from (f"{event['time']:.1f}s {each[:400]}" for each in self.of_event(event, is_carried))

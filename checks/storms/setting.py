@@ -9,7 +9,7 @@ from random import Random
 
 import jobs
 from hosts import Disk, shell
-from programs import LANGUAGES, Hoard
+from programs import EXAMPLES, LANGUAGES, Example, Hoard
 
 PACES = ["", "", "", "--commit-every 7", "--commit-every 40", "--commit-interval 1s"]
 # Under either, ranks share no boxes with their router.
@@ -51,6 +51,7 @@ class Setting:
         self.way = next((tag for tag in self.tags if tag in ("serve", "file")), "pipe")
         self.budgets = dict[tuple[bool, int], int]()
         self.points, self.builds, self.steps = list[list[float]](), list[list[float]](), list[list[jobs.Job]]()
+        self.other_gates = list[jobs.Job]()
         self.specialise()
 
     def specialise(self) -> None:
@@ -77,6 +78,9 @@ class Setting:
         if "gaps" in self.tags:
             self.count, self.is_shared, self.timeout_s, self.binary = draw.choice([3, 4, 5, 7]), False, 30, new
             self.mode, self.terms, self.build_share, self.processes = "points", 10_000, 0, draw.choice([7, 8, 13])
+        if {"estimate", "gates"} & set(self.tags):
+            self.binary, self.build_share = new, max(self.build_share, 0.1 * ("gates" in self.tags))
+            self.terms = min(self.terms, 100_000) if self.mode == "points" else self.terms
         self.racks = list[list[int]]()
         if "racks" in self.tags:
             sizes = draw.choice([[2, 2, 2], [3, 2, 2], [1, 3, 3], [4, 4, 1], [2, 2, 2, 2], [3, 3, 2, 2]])
@@ -86,17 +90,35 @@ class Setting:
         if {"listen", "group"} & set(self.tags):
             self.binary, self.options = new, self.options + " --trust-group" * ("group" in self.tags)
         self.is_mpi = "mpi" in self.tags
-        if "hoard" in self.tags or self.is_mpi:
-            self.mode, self.binary, self.may_resize = "hoard", new, False
+        if {"hoard", "example", "mpi"} & set(self.tags):
+            self.mode, self.binary, self.may_resize = "solver", new, False
             self.count, self.spares, self.is_shared = (1, 0, False) if self.is_mpi else (self.count, self.spares, False)
-            self.processes = draw.randint(self.count, max(self.count, 6))
+            self.processes = 9 if "join" in self.tags else draw.randint(self.count, max(self.count, 6))
             language = self.pick(LANGUAGES[2 * self.is_mpi :])
-            self.hoard = Hoard(draw, language, self.processes, "spill" in self.tags)
+            self.program: Hoard | Example = Hoard(draw, language, self.processes, "spill" in self.tags)
+            if "example" in self.tags:
+                self.processes = 9 if "join" in self.tags else draw.choice(self.choices[:7])
+                self.program = Example(draw, self.pick(EXAMPLES), self.processes)
             self.mpi_machines = draw.randint(1, self.processes)
+        if "join" in self.tags:
+            self.count = self.count if self.racks else draw.choice([1, 2, 3, 3, 3, 4, 5, 5])
+            self.spares, self.binary, self.choices = 0, new, [11, 13, 16, 22]
+            self.way, self.is_shared = "serve" if self.mode in ("points", "grow") else "pipe", draw.random() < 0.1
+            self.is_shared &= not self.has_parity
+            self.processes = draw.choice(self.choices) if self.mode != "solver" else self.processes
+            self.timeout_s, self.rest_s = 5, self.rest_s * 2
 
     def name_of(self, host: int) -> str:
         """Under `listen`, a host is called by an address and a port that lead to others, as a container is."""
         return f"127.0.{int('listen' in self.tags)}.{host + 1}"
+
+    def changes(self, build: int) -> jobs.Job:
+        """What makes the job one that is built there."""
+        gates = {"gates": self.other_gates} if build and self.other_gates else {}
+        return {"parameters": self.builds[build], **gates}
+
+    def build_line(self, build: int) -> jobs.Job:
+        return {name.replace("parameters", "build"): part for name, part in self.changes(build).items()}
 
     def pick(self, options: list[str]) -> str:
         drawn = self.draw.choice(options)
@@ -115,6 +137,9 @@ class Setting:
             job = jobs.sized(self.trusted, job, self.terms, self.folder)
         self.points = [job["parameters"]] + [jobs.point(draw, job, special) for special in (0, 0, 0.1, 0.6)]
         self.builds = self.points[: 2 if self.build_share else 1]
+        job |= {"estimate": True, "errors": True} if "estimate" in self.tags else {}
+        if "gates" in self.tags and job["qubits"] <= 1024:
+            job["takes_gates"], self.other_gates = True, [gate for gate in job["gates"] if draw.random() < 0.9]
         if self.mode in ("points", "batch") and draw.random() < 0.2:
             job["term_values"] = True
         if self.mode == "batch":
@@ -129,9 +154,9 @@ class Setting:
         return job
 
     def prepare(self) -> None:
-        if self.mode == "hoard":
+        if self.mode == "solver":
             self.job = {}
-            self.hoard.prepare(self.new, self.folder)
+            self.program.prepare(self.new, self.folder)
         elif self.mode == "synthetic":
             self.job = jobs.synthetic(self.draw, self.terms) | {"evaluations": 12 if self.processes < 40 else 2}
         else:
@@ -175,12 +200,12 @@ class Setting:
             for _ in range(self.draw.choice([40, 150])):
                 index = -1 if self.draw.random() < self.build_share else self.draw.randrange(len(self.points))
                 build = self.draw.randrange(len(self.builds)) if index < 0 else build
-                print(json.dumps({"build": self.builds[build]} if index < 0 else self.points[index]), file=file)
+                print(json.dumps(self.build_line(build) if index < 0 else self.points[index]), file=file)
                 self.keys.append((build, index))
 
     def describe(self) -> str:
         words = [self.mode, self.way, f"P={self.processes}", f"hosts={self.count}", f"terms~{self.terms}", self.options]
-        words += [self.hoard.language, *self.hoard.rules] if self.mode == "hoard" else []
+        words += [self.program.name, *self.program.arguments] if self.mode == "solver" else []
         flags = {"spare": self.spares, "tight": self.is_tight, "shared": self.is_shared, "upgrade": self.is_old()}
         return " ".join(words + [name for name, is_set in flags.items() if is_set])
 
@@ -193,7 +218,7 @@ class Setting:
             f"plan JOB -n {self.processes} {self.options.replace(' --trust-group', '')}" + " --spares 1" * self.spares
         )
         words += f" --machines {self.count}" * (not self.machines)
-        changes = [{"parameters": build} for build in self.builds] if self.mode == "points" else [{}]
+        changes = list(map(self.changes, range(len(self.builds)))) if self.mode == "points" else [{}]
         plans = [jobs.run(self.binary, words, self.job | change, self.folder) for change in changes]
         if failed := [plan.stderr for plan in plans if plan.returncode]:
             raise Stuck(f"plan failed: {failed[0]}")
@@ -202,8 +227,8 @@ class Setting:
     def budget(self) -> int | None:
         if not self.is_tight or self.mode == "grow":
             return None
-        if self.mode == "hoard":
-            return self.hoard.tight_bytes
+        if self.mode == "solver":
+            return self.program.tight_bytes
         if (key := (self.is_old(), self.processes)) not in self.budgets:
             self.budgets[key] = self.planned("peak_rss_bytes")
         # A known issue: a resize after a `build` line also holds that line's point.

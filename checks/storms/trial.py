@@ -1,7 +1,9 @@
 """A running job: its launchers and clients, and the ways to wait for it."""
 
+import json
 import os
 import re
+import subprocess
 import threading
 import time
 from collections.abc import Callable, Iterable
@@ -10,9 +12,11 @@ from random import Random
 
 from clients import Dialogue, keep_asking
 from hosts import Disk, Event, Launcher, Record, peak_bytes
+from programs import under_mpi
 from setting import Setting, Stuck
 
 PATIENCE_S = 90
+EXCUSES = re.compile("has taken the place of|is not on the job's list|which has 0 B free")
 MPI_BYTES = 24 << 20
 WAYS = {"pipe": " --points -", "file": " --points points", "serve": " --serve"}
 PROGRESS = re.compile(r"committed round|count saved|local save of|parity covers")
@@ -25,6 +29,10 @@ class Trial(Setting):
         self.launchers, self.askers = dict[int, Launcher](), dict[int, Launcher]()
         self.client_threads, self.away = list[threading.Thread](), set[int]()
         self.steps_answered, self.is_ending, self.is_over = 0, False, False
+        self.committed = 0
+        # The present hosts, those that are lost for now, and the options of those that are started with `--join`.
+        self.hosts, self.gone, self.roles = list(range(self.count)), set[int](), dict[int, str]()
+        self.newest_host = self.count - 1
 
     def start_clients(self) -> None:
         for number in range(self.draw.choice([1, 2, 3]) * (self.way == "serve")):
@@ -51,17 +59,35 @@ class Trial(Setting):
             every = re.search(r"--commit-every (\d+)", self.options)
             settings = {"dir": folder, "machines": self.mpi_machines, "timeout": self.timeout_s}
             settings |= {"memory_bytes": budget and budget + MPI_BYTES, "commit_every": every and int(every[1])}
-            return self.hoard.under_mpi(self.binary, self.processes, settings)
-        words = "run" if self.mode == "hoard" else "solve job.json"
+            return under_mpi(self.binary, self.program.command, self.processes, settings)
+        words = "run" if self.mode == "solver" else "solve job.json"
         words += f" -n {self.processes} --json --timeout {self.timeout_s}s {self.options} --dir {folder}"
         words += " --max-restarts 30" + " --resize" * self.is_resized + " --spares 1" * self.spares
         words += f" --memory {budget}" if budget else ""
         words += WAYS[self.way] * (self.mode in ("points", "grow")) + " --shared-storage" * self.is_shared
-        words += f" --hostfile hosts --machine {host}" * (self.count > 1)
-        words += " --port 22000 --secret-file secret" * (self.count > 1 or self.way == "serve")
+        has_list = self.count > 1 or "join" in self.tags
+        if host in self.roles:
+            others = ",".join(self.name_of(each) for each in self.hosts if each != host)
+            words += f" --hosts {others} --join={self.name_of(host)} {self.roles[host]}"
+        elif has_list:
+            words += f" --hostfile hosts --machine {host}"
+        words += " --port 22000 --secret-file secret" * (has_list or self.way == "serve")
         words += f" --listen 127.0.0.{host + 1}:23000" * ("listen" in self.tags)
-        program = ["--", *self.hoard.command] if self.mode == "hoard" else []
+        program = ["--", *self.program.command] if self.mode == "solver" else []
         return [*self.wrapper, str(self.binary), *words.split(), *program]
+
+    def add_host(self, role: str) -> int:
+        host = self.newest_host = self.newest_host + 1
+        if not self.is_shared:
+            self.disks.append(Disk(self.folder / f"disk-{host}", self.folder / f"images/{host}"))
+        self.hosts.append(host)
+        self.roles[host] = role
+        return host
+
+    def is_excused(self, life: int) -> bool:
+        """Whether that launcher may end with another status than 0 or 75."""
+        lines = (each["line"] for each in self.since(0) if each["kind"] == "log" and each.get("life") == life)
+        return self.is_mpi or any(map(EXCUSES.search, lines))
 
     def start(self, hosts: Iterable[int]) -> None:
         for host in hosts:
@@ -84,10 +110,24 @@ class Trial(Setting):
     def revive(self) -> None:
         """Does what an operator would: starts launchers that have stopped, and gives up on other statuses."""
         for host, each in list(self.launchers.items()):
-            if each.has_ended() and host not in self.away and not self.has_finished():
-                if not each.is_killed and each.process.returncode != 75 and not self.is_mpi:
+            if each.has_ended() and host not in self.away | self.gone and not self.has_finished():
+                if each.process.returncode == 2 and self.is_excused(each.life):
+                    del self.launchers[host]
+                    self.hosts.remove(host)
+                    continue
+                if not (each.is_killed or each.process.returncode == 75 or self.is_excused(each.life)):
                     raise Stuck(f"host {host} exited with {each.process.returncode}")
                 self.start([host])
+
+    def note_commit(self) -> None:
+        """Under MPI no log tells of commits, so this writes its lines from `status`."""
+        command = [str(self.binary), "status", "--json", f"--dir={self.disks[0].path}/state"]
+        status = subprocess.run(command, capture_output=True)
+        if not status.returncode and json.loads(status.stdout)["state"] == "running":
+            before, self.committed = self.committed, json.loads(status.stdout)["committed_round"] or self.committed
+            if self.committed != before:
+                words = "committed" if self.committed > before else "resumed from"
+                self.record.add("log", host=0, line=f"[status] {words} round {self.committed}")
 
     def wait(self, condition: Callable[[], object], seconds: float) -> bool:
         deadline = time.time() + seconds
@@ -95,6 +135,8 @@ class Trial(Setting):
             if time.time() > deadline:
                 return False
             self.revive()
+            if self.is_mpi:
+                self.note_commit()
             time.sleep(0.1)
         return True
 
@@ -119,16 +161,16 @@ class Trial(Setting):
             raise Stuck(f"no progress for {PATIENCE_S} s with no fault")
 
     def idle_hosts(self) -> list[int]:
-        return [host for host in range(self.count - self.spares) if not self.launchers[host].ranks()]
+        return [host for host in self.hosts[: len(self.hosts) - self.spares] if not self.launchers[host].ranks()]
 
     def settle(self) -> None:
         """Waits until every host runs ranks again, so that the job can afford to lose a disk."""
         for _ in range(4):
-            if self.wait(lambda: not self.idle_hosts(), self.timeout_s + 12):
+            if self.wait(lambda: not self.idle_hosts(), self.timeout_s + (60 if self.has_parity else 12)):
                 self.await_progress()
                 if not self.idle_hosts() or self.has_finished():
                     return
-            elif len(idle := self.idle_hosts()) < self.count - self.spares:
+            elif len(idle := self.idle_hosts()) < len(self.hosts) - self.spares:
                 self.record.add("fault", name="restart idle hosts", hosts=idle)
                 for host in idle:
                     self.launchers[host].kill()
@@ -153,6 +195,7 @@ class Trial(Setting):
         self.record.add("anew")
         for disk in self.disks:
             disk.wipe()
-        self.steps_answered, self.is_ending, self.is_resized = 0, False, False
+        self.steps_answered, self.is_ending, self.is_resized, self.committed = 0, False, False, 0
         self.launchers.clear()
-        self.start(range(self.count))
+        self.hosts, self.roles = list(range(self.count)), {}
+        self.start(self.hosts)

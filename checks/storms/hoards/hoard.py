@@ -2,8 +2,10 @@
 
 import importlib
 import json
+import os
 import sys
 import time
+from pathlib import Path
 
 import numpy as np
 from numpy.typing import NDArray
@@ -51,6 +53,11 @@ class Ranked:
 
     def step(self, step: int, values: Words) -> None:
         take_step(self.rules, step, self, self.keys, values)
+        # A file of the job's own, which it must be allowed to read back through any fault.
+        if step % 50 == 0:
+            scratch = Path(f"scratch-{os.environ.get('HASHFERRY_MACHINE')}-{self.world.rank}.npy")
+            np.save(scratch, values)
+            values[:] = np.load(scratch)
         time.sleep(REST_S)
 
 
