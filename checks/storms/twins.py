@@ -1,4 +1,4 @@
-"""Short jobs that are resized in mid-build. Twins of one stopped folder must end with the same bits, whatever hits one."""
+"""Short jobs that are resized in mid-build. Twins of a stopped folder must get the same bits, whatever hits one."""
 
 import json
 import shutil
