@@ -5,19 +5,20 @@
 //! | [`AddTape`] | adds a multiple of each sender to its target | waves |
 //! | [`PairTape`] | turns pairs of terms into each other | stages |
 //!
-//! A [`Pairing`] replays pairs in stages too, and leaves the steps and the safe points to the solver.
+//! A [`Pairing`] and a [`KernelPairing`] replay pairs in stages too, and leave the steps and the safe points to the solver.
 
 mod add;
 mod pairing;
-mod pairs;
 mod reel;
 mod wave;
 
 use serde::de::DeserializeOwned;
 
 pub use self::add::{AddOptions, AddTape, Additions, Load, Sends, Targets, WaveSchedule};
-pub use self::pairing::{Built, Pairing, ValueAndGradient, Worths};
-pub use self::pairs::{Asks, Idle, PairCounts, PairKernel, PairOptions, PairTape, Pairings, Pairs, Terms};
+pub use self::pairing::{
+    Asks, Built, Idle, KernelOptions, KernelPairing, PairCounts, PairKernel, PairOptions, PairTape, Pairing, Pairings,
+    Pairs, Terms, ValueAndGradient, Worths,
+};
 #[doc(hidden)]
 pub use self::wave::{Carry, Deferral, WaveBuilder};
 use hashferry_core::engine::{bounds, cannot_move, read_old_ranks, require};
@@ -51,30 +52,3 @@ fn check_was_empty<H: DeserializeOwned>(world: &mut World, name: &str, layers: f
         Err(cannot_move(&format!("{name:?}"), "a tape is scheduled for one number, and so is a pairing"))
     }
 }
-
-/// A struct of buffers, each given by its element, that are saved as regions named after them.
-macro_rules! arrays {
-    (pub struct $name:ident { $($(#[$doc:meta])* $field:ident: $element:ty,)+ }) => {
-        pub struct $name {
-            $($(#[$doc])* pub $field: hashferry_core::Buffer<$element>,)+
-        }
-
-        impl $name {
-            pub fn new(budget: &hashferry_core::Budget) -> Self {
-                Self { $($field: hashferry_core::Buffer::named(budget, "a tape"),)+ }
-            }
-        }
-
-        impl hashferry_core::Part for $name {
-            fn save<'a>(&'a self, name: &str, save: &mut hashferry_core::Save<'a>) {
-                $(self.$field.save(&format!("{name} {}", stringify!($field)), save);)+
-            }
-
-            fn restore(&mut self, name: &str, saved: &mut hashferry_core::Saved<'_>) -> hashferry_core::Result<()> {
-                $(self.$field.restore(&format!("{name} {}", stringify!($field)), saved)?;)+
-                Ok(())
-            }
-        }
-    };
-}
-use arrays;

@@ -112,7 +112,15 @@ fn the_ported_examples_go_on_from_the_folders_of_their_released_forms() {
             let output = job.args(arguments.split_whitespace()).envs(TRUST_PORT).output().unwrap();
             let log = String::from_utf8(output.stderr).unwrap();
             assert!(output.status.success(), "{name}: {log}");
-            assert_eq!(answer(&String::from_utf8(output.stdout).unwrap()), answer(right), "{name}");
+            let output = String::from_utf8(output.stdout).unwrap();
+            if example == "own_index" && !name.ends_with("finished") {
+                // Its unfinished passes go by other stages than that release's, and so round otherwise.
+                let [got, right] = [&*output, right].map(json);
+                assert_eq!([&got["terms"], &got["pairs"]], [&right["terms"], &right["pairs"]], "{name}");
+                assert!(are_close(&got["results"], &right["results"]), "{got} should be {right}");
+            } else {
+                assert_eq!(answer(&output), answer(right), "{name}");
+            }
             log
         };
         let log = check(&format!("{options} --accept-changes"));

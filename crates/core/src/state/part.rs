@@ -25,6 +25,12 @@ pub trait Part: Send + Sync + 'static {
     /// the place of the commit.
     fn restore(&mut self, name: &str, saved: &mut Saved<'_>) -> Result<()>;
 
+    /// Whether [`resume`](Self::resume) involves the other ranks. It is then not called unless they all have the part. If a
+    /// garbage collector has freed it on some, no program can reach it.
+    fn resumes_together(&self) -> bool {
+        false
+    }
+
     /// What the library calls to restore it. A part that needs the world for that, as for its shelves, does it here.
     fn resume(&mut self, name: &str, world: &mut World) -> Result<()> {
         self.restore(name, &mut world.saved())

@@ -63,7 +63,11 @@ pub(super) fn read_all_back(world: &mut World, restarts_build: bool) -> Result<(
         );
     }
     let parts = if is_resized { common.clone() } else { saved };
-    parts.iter().try_for_each(|part| read_back(world, part))?;
+    for part in &parts {
+        if !part.read()?.resumes_together() || common.iter().any(|other| other.access.name == part.access.name) {
+            read_back(world, part)?;
+        }
+    }
     // Earlier releases made commits without comparing.
     common.iter().try_for_each(|part| world.state.compare_new_part(&mut world.rounds, part))
 }

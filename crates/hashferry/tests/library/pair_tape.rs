@@ -1,11 +1,11 @@
-//! A tape of pairs against the same layers in one plain process. Values are small integers that wrap, so that any
+//! A tape of pairs, and a pairing with a kernel, against the same layers in one plain process. Values are small integers that wrap, so that any
 //! order of arithmetic gives the same bits.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use hashferry::{
-    Asks, Error, Idle, Keys, LinearHash, PairCounts, PairKernel, PairOptions, PairTape, Pairs, Result, Terms, World,
-    local,
+    Asks, Buffer, Combine, Ends, Error, Idle, KernelOptions, KernelPairing, Keys, LinearHash, PairCounts, PairKernel,
+    PairOptions, PairTape, Pairs, Records, Result, Table, Terms, World, local,
 };
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
@@ -201,7 +201,7 @@ impl Problem {
                 };
                 (answer, tape.counts())
             })?;
-            assert_eq!(world.layers().count() as u64, counts.stages);
+            assert_eq!(world.layers().count(), 0);
             Ok((answer, counts))
         });
         let join = |(mut all, counts): (Answer, _), (one, own_counts): (Answer, _)| {
@@ -209,6 +209,64 @@ impl Problem {
             all.outputs.extend(one.outputs);
             all.input_adjoints.extend(one.input_adjoints);
             (all, counts)
+        };
+        ranks.unwrap().into_iter().reduce(join).unwrap()
+    }
+}
+
+impl Problem {
+    /// The solver finds the same pairs by itself, under a hash that is not linear, and has no steps.
+    fn on_pairing(&self, size: u32) -> Answer {
+        let owner_hash = |key: &Key| hash(key[0] ^ key[1]);
+        let ranks = local::run(size, |world| {
+            let options = KernelOptions { has_idle_terms: self.has_idle_terms, ..KernelOptions::new(2) };
+            let (mut pairing, mut table) = (KernelPairing::new(world, options)?, Table::new(world.budget(), 2));
+            let inputs = Vec::from_iter(
+                self.input_keys().into_iter().filter(|key| world.owner(owner_hash(key)) == world.rank()),
+            );
+            let mut slots = Buffer::new(world.budget());
+            table.insert(inputs.as_flattened(), &mut slots)?;
+            pairing.start(world, table.keys(), &slots)?;
+            for layer in 0..self.layers {
+                let (shift, old) = (self.shift(layer), table.keys().as_chunks().0.to_vec());
+                let (mut sources, asking): (Vec<u32>, Vec<Key>) =
+                    (0..).zip(old.clone()).filter(|(_, key)| self.asks(*key, layer)).unzip();
+                let partners = Vec::from_iter(asking.iter().map(|&key| xor(key, shift)));
+                let hashes = Vec::from_iter(partners.iter().map(owner_hash));
+                slots.clear();
+                let records = Records::fixed(&hashes, &partners, 1);
+                let route = world.open_round(records, Combine::No, |new| table.insert(new.elements(), &mut slots))?;
+                let is_kept =
+                    |&slot: &u32| old.get(slot as usize).is_none_or(|&key| key[0] & 1 == 1 || !self.asks(key, layer));
+                let (here, mut there) =
+                    (Vec::from_iter(slots.iter().map(|slot| u8::from(is_kept(slot)))), Buffer::new(world.budget()));
+                world.backward(&route, 1, &here, &mut there)?;
+                let (targets, mut flags) = (Vec::from_iter(slots.iter().copied().filter(is_kept)), there.iter());
+                sources.retain(|_| flags.next() == Some(&1));
+                let from = Vec::from_iter(sources.iter().map(|&slot| 2 * number(5, old[slot as usize], layer) as u32));
+                let (route, to) = (world.keep(&route, &there, &here)?, vec![1; targets.len()]);
+                let retained =
+                    world.retain(&route, Ends { slots: &sources, tags: &from }, Ends { slots: &targets, tags: &to })?;
+                pairing.add(world, retained, &shift, table.keys())?;
+                assert!(world.layers().count() <= 64);
+            }
+            let (slots, outputs): (Vec<u32>, Vec<Key>) =
+                (0..).zip(table.keys().as_chunks().0.to_vec()).filter(|(_, key)| self.is_output(*key)).unzip();
+            pairing.finish(world, table.keys(), &slots)?;
+            let numbers = |purpose, keys: &[Key]| Vec::from_iter(keys.iter().map(|&key| number(purpose, key, 0)));
+            while !pairing.forward_some(world, &numbers(4, &inputs), &mut Kernel)? {}
+            while !pairing.backward_some(world, &numbers(6, &outputs), SUMS, &mut Kernel)? {}
+            Ok(Answer {
+                outputs: outputs.into_iter().zip(pairing.outputs().to_vec()).collect(),
+                input_adjoints: inputs.into_iter().zip(pairing.input_adjoints().to_vec()).collect(),
+                sums: pairing.sums().to_vec(),
+                pairs: pairing.counts().pairs,
+            })
+        });
+        let join = |mut all: Answer, one: Answer| {
+            all.outputs.extend(one.outputs);
+            all.input_adjoints.extend(one.input_adjoints);
+            all
         };
         ranks.unwrap().into_iter().reduce(join).unwrap()
     }
@@ -244,6 +302,12 @@ proptest! {
     #[test]
     fn stages_give_what_the_layers_would(problem in problems(), size in 1u32..7, block_terms in 0u32..300) {
         prop_assert_eq!(problem.on_tape(size, block_terms).0, problem.plainly());
+    }
+
+    #[test]
+    fn so_does_a_pairing_with_a_kernel(problem in problems(), size in 1u32..7, more in 0..2u32) {
+        let problem = Problem { layers: problem.layers + 70 * more, ..problem };
+        prop_assert_eq!(problem.on_pairing(size), problem.plainly());
     }
 }
 

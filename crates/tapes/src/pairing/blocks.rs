@@ -5,6 +5,7 @@ use std::ops::Range;
 use hashferry_circuit::limits::STAGE_GATES;
 use hashferry_core::engine::require;
 use hashferry_core::{Buffer, Result, World};
+use hashferry_packed::batch::BATCH;
 use hashferry_packed::forest::{Forest, Pair};
 use hashferry_replay::record::{Ids, Record};
 
@@ -49,17 +50,19 @@ impl<'a> Blocks<'a> {
         self.ids.own(self.first + self.visits - 1)
     }
 
-    /// Adds a block of stage 0. `seed` gives each visit's key and number, and `keep` is told its id.
+    /// Adds all visits of stage 0. `seed` gives each visit's key and number, and `keep` is told its id.
     pub fn push_seeds<'k>(
         &mut self,
-        visits: Range<usize>,
+        count: usize,
         seed: impl Fn(usize) -> (&'k [u64], f64),
         forest: &mut Forest,
         mut keep: impl FnMut(usize, u64),
     ) -> Result<()> {
-        self.record.push_block(visits.len(), &[], forest, |visit| seed(visits.start + visit).0)?;
-        self.record.push_seeds(&Vec::from_iter(visits.clone().map(|visit| seed(visit).1)))?;
-        visits.for_each(|visit| keep(visit, self.next_id()));
+        for visits in (0..count).step_by(BATCH).map(|first| first..count.min(first + BATCH)) {
+            self.record.push_block(visits.len(), &[], forest, |visit| seed(visits.start + visit).0)?;
+            self.record.push_seeds(&Vec::from_iter(visits.clone().map(|visit| seed(visit).1)))?;
+            visits.for_each(|visit| keep(visit, self.next_id()));
+        }
         Ok(())
     }
 

@@ -4,7 +4,6 @@ use hashferry_circuit::limits::STAGE_GATES;
 use hashferry_circuit::window::Window;
 use hashferry_core::engine::{bounds, require};
 use hashferry_core::{Buffer, Combine, Result, Save, World};
-use hashferry_packed::batch::BATCH;
 use hashferry_packed::forest::Forest;
 use hashferry_packed::ways::Fork;
 use hashferry_replay::Prune;
@@ -35,6 +34,13 @@ pub struct Unfiled<'a> {
     pub is_called: bool,
     /// Which of the solver's layers each is, for messages.
     pub layer_of: &'a dyn Fn(usize) -> u64,
+}
+
+/// What a stage has taken.
+pub struct Filed {
+    pub gates: usize,
+    /// Over all ranks.
+    pub pairs: u64,
 }
 
 impl Filing {
@@ -68,24 +74,21 @@ impl Filing {
     ) -> Result<()> {
         self.latest.extend_to(keys)?;
         let (mut blocks, mut forest) = (Blocks::new(world, &mut self.record, false), Forest::new(world.budget()));
-        for first in (0..count).step_by(BATCH) {
-            let of_visit = |visit| (keys.of(seed(visit).0), seed(visit).1);
-            blocks.push_seeds(first..count.min(first + BATCH), of_visit, &mut forest, |visit, id| {
-                self.latest.set(seed(visit).0, keys, id);
-            })?;
-        }
+        let of_visit = |visit| (keys.of(seed(visit).0), seed(visit).1);
+        blocks.push_seeds(count, of_visit, &mut forest, |visit, id| self.latest.set(seed(visit).0, keys, id))?;
         blocks.end(0..0, true)
     }
 
-    /// Files as many of the gates as make a stage, and returns how many. All ranks must call it.
-    pub fn file_stage(&mut self, world: &mut World, unfiled: Unfiled<'_>, keys: SlotKeys<'_>) -> Result<usize> {
+    /// Files as many of the gates as make a stage. All ranks must call it.
+    pub fn file_stage(&mut self, world: &mut World, unfiled: Unfiled<'_>, keys: SlotKeys<'_>) -> Result<Filed> {
         let (Unfiled { window, ends, is_called, layer_of }, budget) = (unfiled, &world.budget().clone());
         let (first, stage) = (self.gates(), self.record.stages.len());
         self.latest.extend_to(keys)?;
-        let (pairing, sample) = survey(world, Unfiled { window, ends: &mut *ends, is_called, layer_of }, keys)?;
+        let (pairs, sample) = survey(world, Unfiled { window, ends: &mut *ends, is_called, layer_of }, keys)?;
+        let pairing = pairs.iter().rfold(0, |mask, &count| mask << 1 | u64::from(count > 0));
         let mut blocks = Blocks::new(world, &mut self.record, is_called);
         if pairing == 0 {
-            return blocks.end(first..first + window.len(), false).map(|()| window.len());
+            return blocks.end(first..first + window.len(), false).map(|()| Filed { gates: window.len(), pairs: 0 });
         }
         let (mut cutter, candidates) =
             (Cutter::new(budget, keys.words)?, Candidates { window, pairing, have_tests: !is_called, stage });
@@ -110,7 +113,9 @@ impl Filing {
             world.backward(&route, 1, &ids, &mut answers)?;
             visits.slots_of(pass).iter().zip(answers.iter()).for_each(|(&slot, &id)| self.latest.set(slot, keys, id));
         }
-        blocks.end(first..first + gates, pairing & mask != 0).map(|()| gates)
+        blocks
+            .end(first..first + gates, pairing & mask != 0)
+            .map(|()| Filed { gates, pairs: pairs[..gates].iter().sum() })
     }
 
     /// Ends the record, given the slots whose values are wanted. All ranks must call it.
@@ -143,8 +148,8 @@ fn slots_needed(slots: &[u32]) -> usize {
     if slots.is_empty() { 0 } else { bounds(slots).1 as usize + 1 }
 }
 
-/// Checks the gates' ends. Returns the mask of those that have pairs on any rank, and the first gate of each sampled slot.
-fn survey(world: &mut World, unfiled: Unfiled<'_>, keys: SlotKeys<'_>) -> Result<(u64, Buffer<u8>)> {
+/// Checks the gates' ends. Returns the pairs of each on all ranks, and the first gate of each sampled slot.
+fn survey(world: &mut World, unfiled: Unfiled<'_>, keys: SlotKeys<'_>) -> Result<([u64; STAGE_GATES], Buffer<u8>)> {
     let (Unfiled { window, ends, is_called, layer_of }, mut sample) = (unfiled, Buffer::new(world.budget()));
     sample.resize(keys.slots().div_ceil(SAMPLE_STRIDE), UNPAIRED)?;
     // For each gate, its first terms and its second ones.
@@ -169,14 +174,12 @@ fn survey(world: &mut World, unfiled: Unfiled<'_>, keys: SlotKeys<'_>) -> Result
     }
     keys.check_cover(needed)?;
     world.all_reduce(counts.as_flattened_mut(), u64::wrapping_add)?;
-    let mut pairing = 0;
     for (gate, &[firsts, seconds]) in counts.iter().enumerate() {
         require!(
             firsts == seconds,
             "layer {} has {firsts} ends with an even tag and {seconds} with an odd one, but each pair needs one of each",
             layer_of(gate)
         );
-        pairing |= u64::from(firsts > 0) << gate;
     }
-    Ok((pairing, sample))
+    Ok((counts.map(|[firsts, _]| firsts), sample))
 }

@@ -27,6 +27,9 @@ const MOST_PASSES: u64 = 64;
 /// The visits of a recorded block, in the mean.
 pub const PILE_VISITS: usize = 1024;
 
+/// The terms that go through a stage of a solver's kernel together. With their keys, pairs and saved values, they take about 200 KiB.
+pub const BLOCK_TERMS: u32 = 2048;
+
 /// A value that differs from the solver's own by more than this share of the sizes of its summands is not due to rounding.
 pub const VALUE_TOLERANCE: f64 = 1e-7;
 

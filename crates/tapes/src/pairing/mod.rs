@@ -8,22 +8,35 @@
 //! | send its visits to the ranks of their classes, and record its pairs there | `filing`, `visits`, `piles`, `blocks`, `latest` |
 //! | prune the record, and join the plan to the solver's lists | `work` |
 //! | replay it with the built-in rotation | `rotations` |
+//! | or with the solver's `kernel` | `called`, `passes`, `bench` |
+//! | do that in steps, for a solver that only says which terms ask | `tape`, `asks` |
+//! | read the tapes of earlier releases | `earlier` |
 
+mod asks;
+mod bench;
 mod blocks;
+mod called;
 mod cut;
+mod earlier;
 mod filing;
+mod kernel;
 mod latest;
 mod limits;
 mod mistake;
+mod passes;
 mod piles;
 mod rotations;
+mod tape;
 mod visits;
 mod work;
 
 use hashferry_core::Error;
 
+pub use self::called::{KernelOptions, KernelPairing, PairCounts};
+pub use self::kernel::{Idle, PairKernel, Pairs};
 pub use self::rotations::{Built, Pairing, ValueAndGradient, Worths};
+pub use self::tape::{Asks, PairOptions, PairTape, Pairings, Terms};
 
 fn needs_world(name: &str) -> Error {
-    Error::Usage(format!("{name:?} has shelves, so a part that holds it must call its `resume`"))
+    Error::Usage(format!("{name:?} needs all ranks, so a part that holds it must call its `resume`"))
 }

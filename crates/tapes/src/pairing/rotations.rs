@@ -14,10 +14,10 @@ use serde::{Deserialize, Serialize};
 use zerocopy::IntoBytes;
 
 use super::cut::first_gates;
-use super::filing::check_slots;
+use super::filing::{Unfiled, check_slots};
 use super::latest::SlotKeys;
 use super::limits::{LEAST_VALUE_TOLERANCE, VALUE_TOLERANCE};
-use super::work::{Work, file_layers, reach_ports, scope, show_ends};
+use super::work::{Work, reach_ports, scope, show_ends};
 use crate::check_was_empty;
 use crate::reel::Reel;
 
@@ -213,11 +213,16 @@ impl Pairing {
         let window = Window::load(circuit, filing.gates()..circuit.gate_count().min(filing.gates() + STAGE_GATES))?;
         let channels = window.channels();
         let place = |gates: usize| *filed + u64::from((!channels & first_gates(gates)).count_ones());
-        let layer = |gate| (channels >> gate & 1 == 0).then(|| reel.get(place(gate)));
+        let mut open = None;
+        let ends = &mut |world: &World, gate: usize, show: &mut dyn FnMut(&[u32], &[u32])| match channels >> gate & 1 {
+            0 => show_ends(world, reel.get(place(gate)), &mut open, show),
+            _ => Ok(()),
+        };
         // The solver counts the rotations that were left out too.
         let skip = |number: u64, run: &Range<u64>| number + if run.start <= number { run.end - run.start } else { 0 };
-        let number = |gate| left_out.iter().fold(place(gate), skip);
-        *filed = place(file_layers(world, filing, (&window, false), &layer, &number, keys)?);
+        let layer_of = &|gate| left_out.iter().fold(place(gate), skip);
+        *filed =
+            place(filing.file_stage(world, Unfiled { window: &window, ends, is_called: false, layer_of }, keys)?.gates);
         reel.drop_before(world, *filed);
         Ok(())
     }
@@ -375,6 +380,10 @@ impl Part for Pairing {
 
     fn restore(&mut self, name: &str, _: &mut Saved<'_>) -> Result<()> {
         Err(super::needs_world(name))
+    }
+
+    fn resumes_together(&self) -> bool {
+        true
     }
 
     fn resume(&mut self, name: &str, world: &mut World) -> Result<()> {

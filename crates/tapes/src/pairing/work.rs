@@ -1,13 +1,12 @@
 //! The way from a solver's layers to a plan, which is the same for any arithmetic.
 
 use hashferry_circuit::Circuit;
-use hashferry_circuit::window::Window;
 use hashferry_core::engine::{self, require};
 use hashferry_core::{Buffer, Combine, Layer, OpenLayer, Records, Result, Route, Save, World, first_hash};
 use hashferry_replay::plan::Plan;
 use hashferry_replay::{Port, Prune, Rules};
 
-use super::filing::{Filing, Unfiled};
+use super::filing::Filing;
 use super::latest::SlotKeys;
 
 pub enum Work {
@@ -87,23 +86,7 @@ impl Work {
 
 const FINISHED: &str = "the pairing is finished, and takes no more layers";
 
-/// Files a stage of retained layers. `layer` gives each of the window's gates its own, if it has one.
-pub fn file_layers(
-    world: &mut World,
-    filing: &mut Filing,
-    (window, is_called): (&Window, bool),
-    layer: &dyn Fn(usize) -> Option<Layer>,
-    layer_of: &dyn Fn(usize) -> u64,
-    keys: SlotKeys<'_>,
-) -> Result<usize> {
-    let mut open = None;
-    let ends = &mut |world: &World, gate: usize, show: &mut dyn FnMut(&[u32], &[u32])| {
-        layer(gate).map_or(Ok(()), |layer| show_ends(world, layer, &mut open, show))
-    };
-    filing.file_stage(world, Unfiled { window, ends, is_called, layer_of }, keys)
-}
-
-/// `open` keeps its memory for the next layer.
+/// Shows this rank's ends of a retained layer. `open` keeps its memory for the next layer.
 pub fn show_ends(
     world: &World,
     layer: Layer,

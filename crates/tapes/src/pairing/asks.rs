@@ -1,23 +1,22 @@
-//! Recording a layer's pairs, each once.
+//! Finding a layer's pairs, each once, from the terms that ask for their partners.
 
 use hashferry_core::engine::require;
 use hashferry_core::{Buffer, Ends, Layer, LinearHash, Records, Result, World};
 use hashferry_packed::span::lowest_bit;
+use hashferry_replay::limits::TAG_BITS;
 
-use super::draft::Draft;
-use super::limits::TAGS;
-use super::{Asks, Head, Phase};
+use super::tape::Asks;
 use crate::{Resolve, resolve_checked, slots_needed};
 
 /// A slot's flags within one layer.
 const ASKS: u8 = 1;
 const IS_ASKED_FOR: u8 = 2;
 
-/// Refuses what [`record`] could not take, before anything changes.
-pub(super) fn check(head: &Head, asks: Asks<'_>) -> Result<()> {
-    let (Asks { shift, slots, keys, tags }, words, count) = (asks, head.form.0, asks.slots.len());
-    require!(head.phase == Phase::Recording, "a tape cannot record once it is compiled; clear it first");
-    require!(head.layers < u32::MAX - 1, "a tape has fewer than {} layers", u32::MAX);
+const TAGS: u32 = 1 << TAG_BITS;
+
+/// Refuses what [`pair_up`] could not take, before anything changes.
+pub fn check(Asks { shift, slots, keys, tags }: Asks<'_>, words: usize) -> Result<()> {
+    let count = slots.len();
     require!(shift.len() == words && keys.len() == count * words, "a generator and each key need {words} words");
     require!(tags.is_empty() || tags.len() == count, "{count} terms need as many tags, or none");
     require!(tags.iter().all(|&tag| tag < TAGS), "a pair's tag must be below {TAGS}");
@@ -25,15 +24,15 @@ pub(super) fn check(head: &Head, asks: Asks<'_>) -> Result<()> {
     slots_needed(slots).map(drop)
 }
 
-pub(super) fn record(
+/// `flags` has a 0 for some slots, and is left so.
+pub fn pair_up(
     world: &mut World,
     hash: &LinearHash,
-    head: &mut Head,
-    draft: &mut Draft,
+    flags: &mut Buffer<u8>,
     Asks { shift, slots, keys, tags }: Asks<'_>,
     resolve: Resolve<'_>,
 ) -> Result<Layer> {
-    let (words, count, budget) = (head.form.0, slots.len(), world.budget().clone());
+    let (words, count, budget) = (shift.len(), slots.len(), world.budget().clone());
     // Of two terms that ask for each other, the first is the one whose key lacks this bit.
     let pivot = lowest_bit(shift).unwrap_or(0);
     let has_pivot = |key: &[u64]| key[pivot / 64] >> (pivot % 64) & 1 != 0;
@@ -45,17 +44,16 @@ pub(super) fn record(
     require!(hashes.iter().all(is_own), "a term that asks is not this rank's under the tape's hash");
     let mut marks = Buffer::collect(&budget, (0..count).map(|at| tags.get(at).map_or(0, |tag| 2 * tag)))?;
 
-    head.slots = head.slots.max(slots_needed(slots)?);
+    let mut needed = slots_needed(slots)?;
     let (mut targets, mut target_marks, mut arrived) =
         (Buffer::new(&budget), Buffer::new(&budget), Buffer::new(&budget));
     let route = world.shift_round(shift_hash, Records::tagged(&hashes, &partners, words, &marks), |new| {
-        head.slots = head.slots.max(resolve_checked(resolve, new.elements(), words, &mut targets)?);
+        needed = needed.max(resolve_checked(resolve, new.elements(), words, &mut targets)?);
         new.tags().iter().try_for_each(|mark| target_marks.push(mark + 1))?;
         new.elements().chunks(words).try_for_each(|key| arrived.push(u8::from(has_pivot(key))))
     })?;
 
-    draft.flags.resize(head.slots as usize, 0)?;
-    let flags = &mut draft.flags[..];
+    flags.resize(flags.len().max(needed as usize), 0)?;
     require!(raise(flags, slots, ASKS), "a term asks twice in one layer");
     require!(raise(flags, &targets, IS_ASKED_FOR), "two keys have one slot");
     let is_kept = |(partner, &slot)| u8::from(has_pivot(partner) || flags[slot as usize] & IS_ASKED_FOR == 0);
@@ -70,16 +68,11 @@ pub(super) fn record(
     let mut sources = Buffer::collect(&budget, slots.iter().copied())?;
     [&mut sources, &mut marks].into_iter().for_each(|list| narrow(list, &sent));
     [&mut targets, &mut target_marks].into_iter().for_each(|list| narrow(list, &arrived));
-    let layer =
-        world.retain(&route, Ends { slots: &sources, tags: &marks }, Ends { slots: &targets, tags: &target_marks })?;
-    draft.shifts.extend_from_slice(shift)?;
-    head.retained.push(layer);
-    (head.layers, head.counts.pairs) = (head.layers + 1, head.counts.pairs + sources.len() as u64);
-    Ok(layer)
+    world.retain(&route, Ends { slots: &sources, tags: &marks }, Ends { slots: &targets, tags: &target_marks })
 }
 
 /// Sets a flag for some slots, and returns whether it was new for each.
-pub(super) fn raise(flags: &mut [u8], slots: &[u32], flag: u8) -> bool {
+fn raise(flags: &mut [u8], slots: &[u32], flag: u8) -> bool {
     slots.iter().all(|&slot| {
         let flags = &mut flags[slot as usize];
         std::mem::replace(flags, *flags | flag) & flag == 0

@@ -1,42 +1,18 @@
-//! Tapes of layers that turn pairs of terms into each other.
-//!
-//! A *stage* is a run of layers whose pairs are all local under an owner hash of its own. A *visit* is a term in a
-//! stage that pairs it. Values cross the network only from one visit of a term to its next.
-//!
-//! | step | modules | leaves |
-//! | --- | --- | --- |
-//! | record each pair once | `record` | a retained layer for each of the solver's |
-//! | drop what cannot reach an output | `prune` | the `draft` |
-//! | cut stages, from the last to the first, and send each its visits | `cut`, `compile` | the `plan` |
-//! | run the solver's `kernel` | `replay`, `block` | |
-
-mod block;
-mod compile;
-mod cut;
-mod draft;
-mod kernel;
-mod limits;
-mod plan;
-mod prune;
-mod record;
-mod replay;
+//! A [`KernelPairing`] as declared state, which finds its pairs and runs its own steps.
 
 use std::ops::Deref;
 
-use hashferry_core::{
-    Budget, Buffer, Declared, Layer, LinearHash, Part, Result, Save, Saved, Source, Value, World, engine,
-};
-use serde::{Deserialize, Serialize};
-
-use self::draft::Draft;
-pub use self::kernel::{Idle, PairKernel, Pairs};
 use hashferry_core::engine::require;
+use hashferry_core::{Buffer, Declared, Layer, LinearHash, Part, Result, Save, Saved, Source, Value, World, engine};
 
-use self::limits::BLOCK_TERMS;
-use self::plan::Plan;
-use self::replay::Replay;
-use super::check_was_empty;
-use super::reel::Reel;
+use super::asks;
+use super::called::{KernelOptions, KernelPairing, PairCounts};
+use super::earlier::{self, Earlier};
+use super::filing::check_slots;
+use super::kernel::PairKernel;
+use super::latest::SlotKeys;
+use super::limits::BLOCK_TERMS;
+use crate::check_was_empty;
 
 /// What all layers of a [`PairTape`] have in common. It must be the same on all ranks.
 #[derive(Clone, Debug)]
@@ -53,10 +29,6 @@ impl PairOptions {
     /// The defaults, with idle terms.
     pub fn new(hash: LinearHash) -> Self {
         Self { hash, has_idle_terms: true, block_terms: BLOCK_TERMS }
-    }
-
-    fn words(&self) -> usize {
-        self.hash.columns().len() / 64
     }
 }
 
@@ -92,17 +64,6 @@ impl<K: ?Sized, I: ?Sized, O: ?Sized> Clone for Terms<'_, K, I, O> {
 
 impl<K: ?Sized, I: ?Sized, O: ?Sized> Copy for Terms<'_, K, I, O> {}
 
-/// The sizes of a compiled tape, over all ranks.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct PairCounts {
-    /// The pairs that were recorded.
-    pub pairs: u64,
-    /// Those that can reach an output.
-    pub kept_pairs: u64,
-    /// The exchanges of a pass.
-    pub stages: u64,
-}
-
 /// Layers that each pair some terms with their keys XOR a generator, and replace the two values of each pair.
 ///
 /// A pass takes one exchange for each *stage* of many layers, and skips whatever cannot reach an output.
@@ -119,133 +80,125 @@ impl<V> Deref for PairTape<V> {
 
 /// What a [`PairTape`] holds.
 pub struct Pairings<V> {
-    options: PairOptions,
-    budget: Budget,
-    head: Head,
-    draft: Draft,
-    plan: Plan,
-    replay: Replay<V>,
-}
-
-#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
-enum Phase {
-    #[default]
-    Recording,
-    Pruning,
-    /// With the layers that are in no stage yet, and the layers with pairs of the stage after them.
-    Cutting {
-        layers: u32,
-        last_length: usize,
-    },
-    Compiled,
-}
-
-#[derive(Clone, Default, Serialize, Deserialize)]
-struct Head {
-    /// The words of a key, and whether the plan has keys.
-    form: (usize, bool),
-    phase: Phase,
-    layers: u32,
-    /// The recorded layers that are yet to be pruned, and then the stages' exchanges.
-    retained: Reel,
-    /// The slots that this rank's terms must have.
-    slots: u32,
-    /// Until pruning ends, only this rank's.
-    counts: PairCounts,
-    /// The lengths of this rank's lists of inputs and outputs.
-    ends: [usize; 2],
-    /// A tape from a commit without this region keeps the owners that it had, since its journal may have rounds to them.
-    #[serde(skip)]
-    is_salted: bool,
+    hash: LinearHash,
+    pairing: KernelPairing<V>,
+    /// A byte for each slot, which is 0 between two layers.
+    flags: Buffer<u8>,
+    /// What an earlier release was compiling, from the resume until the next step.
+    earlier: Option<Box<Earlier>>,
 }
 
 impl<V: Value> Pairings<V> {
-    fn new(budget: &Budget, options: PairOptions) -> Self {
-        Self {
-            head: Head { form: (options.words(), options.has_idle_terms), is_salted: true, ..Head::default() },
-            draft: Draft::new(budget),
-            plan: Plan::new(budget),
-            replay: Replay::new(budget),
-            budget: budget.clone(),
-            options,
-        }
-    }
-
     /// The sizes, which are all 0 until the tape is compiled.
     pub fn counts(&self) -> PairCounts {
-        if self.head.phase == Phase::Compiled { self.head.counts } else { PairCounts::default() }
+        self.pairing.counts()
     }
 
     /// The value of each [output](Terms::outputs) after the last forward pass.
     pub fn outputs(&self) -> &[V] {
-        &self.replay.outputs
+        self.pairing.outputs()
     }
 
     /// The kernel's sums over all ranks, after the last backward pass.
     pub fn sums(&self) -> &[f64] {
-        &self.replay.sums
+        self.pairing.sums()
     }
 
     /// The adjoint of each [input](Terms::inputs), from the end of a backward pass until the next pass.
     pub fn input_adjoints(&self) -> &[V] {
-        self.replay.input_adjoints(self.head.ends[0])
+        self.pairing.input_adjoints()
     }
 
     /// Forgets all layers, so that others can be recorded. All ranks must call it.
     pub fn clear(&mut self, world: &mut World) {
-        self.head.retained.truncate(world, 0);
-        let is_salted = self.head.is_salted;
-        *self = Self::new(&self.budget, self.options.clone());
-        self.head.is_salted = is_salted;
+        self.pairing.clear(world);
+        self.flags.release();
+    }
+
+    /// Takes the compilation one step further, and returns whether any is left.
+    fn compile_some(&mut self, world: &mut World, terms: Terms<'_>) -> Result<bool> {
+        let (Self { pairing, flags, earlier, .. }, Terms { keys, inputs, outputs }) = (self, terms);
+        require!(!pairing.is_planned(), "the tape is compiled already");
+        if let Some(earlier) = earlier.take() {
+            earlier.convert(pairing, world, Some(terms))?;
+        } else if !pairing.is_started() {
+            flags.release();
+            world.release_scratch();
+            check_slots(world, outputs, SlotKeys::new(keys, pairing.options.words)?, "an output")?;
+            pairing.start(world, keys, inputs)?;
+        } else if pairing.is_finished() {
+            pairing.prune_stage(world)?;
+        } else if pairing.unfiled().is_empty() {
+            pairing.finish(world, keys, outputs)?;
+        } else {
+            pairing.file_stage(world, keys)?;
+        }
+        Ok(!pairing.is_planned())
     }
 }
 
 impl<V: Value + Send + Sync> Part for Pairings<V> {
     fn save<'a>(&'a self, name: &str, save: &mut Save<'a>) {
-        self.draft.save(name, save.value(name, &self.head).value(&format!("{name} is salted"), &self.head.is_salted));
-        self.plan.save(name, save);
-        self.replay.save(name, save);
+        match self.earlier {
+            // The next step converts it. Until then it is asked only for a digest, and a cut would be refused.
+            Some(_) => _ = save.keep(name),
+            None => self.pairing.save(name, save),
+        }
     }
 
-    fn restore(&mut self, name: &str, saved: &mut Saved<'_>) -> Result<()> {
-        let head = saved.value::<Head>(name)?.filter(|head| head.form == self.head.form);
-        self.head =
-            head.ok_or_else(|| hashferry_core::Error::Usage(format!("{name:?} was saved with other options")))?;
-        self.head.is_salted = saved.optional_value(&format!("{name} is salted"))?.unwrap_or(false);
-        self.draft.restore(name, saved)?;
-        self.plan.restore(name, saved)?;
-        self.replay.restore(name, saved)
+    fn restore(&mut self, name: &str, _: &mut Saved<'_>) -> Result<()> {
+        Err(super::needs_world(name))
+    }
+
+    fn resumes_together(&self) -> bool {
+        true
+    }
+
+    fn resume(&mut self, name: &str, world: &mut World) -> Result<()> {
+        if !earlier::has_tape(&mut world.saved(), name)? {
+            return self.pairing.restore(name, world);
+        }
+        earlier::restore(&mut self.pairing, name, world).map(|left| self.earlier = left.map(Box::new))
     }
 
     fn inherit(&mut self, name: &str, world: &mut World) -> Result<()> {
-        check_was_empty(world, name, |head: Head| head.layers)
+        let found = engine::read_old_ranks(world, |old| earlier::has_tape(old, name))?;
+        let mut is_earlier = [u8::from(found.iter().any(|&(_, is_earlier)| is_earlier))];
+        world.all_reduce(&mut is_earlier, u8::max)?;
+        match is_earlier {
+            [0] => self.pairing.restore(name, world),
+            _ => check_was_empty(world, name, |head: earlier::Head| head.layers),
+        }
     }
 
     /// Until it is compiled, the solver has their handles too.
     fn own_layers(&self) -> Option<Vec<std::ops::Range<u64>>> {
-        Some(if self.head.phase == Phase::Recording { Vec::new() } else { self.head.retained.handles() })
+        if self.pairing.is_started() { self.pairing.own_layers() } else { Some(Vec::new()) }
     }
 
     fn form(&self) -> u64 {
-        self.placement() << 1 | u64::from(self.options.has_idle_terms)
+        self.placement() << 1 | u64::from(self.pairing.options.has_idle_terms)
     }
 
     fn placement(&self) -> u64 {
-        hashferry_core::mixing_hash(zerocopy::IntoBytes::as_bytes(self.options.hash.columns())).into()
+        hashferry_core::mixing_hash(zerocopy::IntoBytes::as_bytes(self.hash.columns())).into()
     }
 
     fn is_placed_rightly(&self, world: &World) -> bool {
-        self.head.layers == 0 || world.size() == 1
+        self.pairing.layers() == 0 || world.size() == 1
     }
 }
 
 impl<V: Value + Send + Sync> PairTape<V> {
     /// Declares an empty tape. All ranks must call it.
     pub fn declare(world: &mut World, name: &str, options: PairOptions) -> Result<Self> {
-        let bits = options.hash.columns().len();
+        let PairOptions { hash, has_idle_terms, block_terms } = options;
+        let bits = hash.columns().len();
         require!(bits > 0 && bits.is_multiple_of(64), "the hash has {bits} columns, which are not whole words");
-        world.expect_alike(zerocopy::IntoBytes::as_bytes(options.hash.columns()));
-        let tape = Pairings::new(world.budget(), options);
+        world.expect_alike(zerocopy::IntoBytes::as_bytes(hash.columns()));
+        let pairing =
+            KernelPairing::empty(world.budget(), KernelOptions { words: bits / 64, has_idle_terms, block_terms });
+        let tape = Pairings { hash, pairing, flags: Buffer::named(world.budget(), "a tape"), earlier: None };
         Declared::new(world, name, tape).map(Self)
     }
 
@@ -262,14 +215,16 @@ impl<V: Value + Send + Sync> PairTape<V> {
         asks: Asks<'_>,
         mut resolve: impl FnMut(&[u64], &mut Buffer<u32>) -> Result<()>,
     ) -> Result<Layer> {
-        let Pairings { options, head, draft, .. } = &mut *self.try_write()?;
-        record::check(head, asks)?;
+        let Pairings { hash, pairing, flags, .. } = &mut *self.try_write()?;
+        require!(!pairing.is_started(), "a tape cannot record once it is compiled; clear it first");
+        asks::check(asks, pairing.options.words).and_then(|()| pairing.check_takes(asks.shift))?;
         engine::all_or_fail(world, "a tape's recording", |world| {
-            record::record(world, &options.hash, head, draft, asks, &mut resolve)
+            let layer = asks::pair_up(world, hash, flags, asks, &mut resolve)?;
+            pairing.hold(layer, asks.shift).map(|()| layer)
         })
     }
 
-    /// Ends the recording, prunes, and cuts stages, in steps of its own. All ranks must call it.
+    /// Ends the recording, cuts stages, and prunes them, in steps of its own. All ranks must call it.
     ///
     /// Passes need none of the solver's keys or slots, so it may then free them.
     pub fn compile<K, I, O>(&self, world: &mut World, terms: Terms<'_, K, I, O>) -> Result<()>
@@ -290,8 +245,7 @@ impl<V: Value + Send + Sync> PairTape<V> {
             };
             let keys = terms.keys.open()?;
             let terms = Terms { keys: &keys[..], inputs: &inputs[..], outputs: &outputs[..] };
-            let Pairings { options, head, draft, plan, .. } = &mut *self.try_write()?;
-            compile::step(world, options, head, draft, plan, terms)
+            self.try_write()?.compile_some(world, terms)
         })
     }
 
@@ -305,7 +259,10 @@ impl<V: Value + Send + Sync> PairTape<V> {
         inputs: &(impl Source<V> + ?Sized),
         kernel: &mut dyn PairKernel<V>,
     ) -> Result<()> {
-        self.pass(world, 0, inputs, |tape, world, inputs| tape.step_forward(world, inputs, kernel))
+        self.pass(world, 0, inputs, |pairing, world, inputs| {
+            require!(pairing.is_planned(), "a tape must be compiled before it is replayed");
+            pairing.forward_some(world, inputs, kernel)
+        })
     }
 
     /// Follows a forward pass back from the adjoint of each output, in steps of its own. All ranks must call it.
@@ -318,21 +275,25 @@ impl<V: Value + Send + Sync> PairTape<V> {
         sums: usize,
         kernel: &mut dyn PairKernel<V>,
     ) -> Result<()> {
-        self.pass(world, 1, adjoints, |tape, world, adjoints| tape.step_backward(world, adjoints, sums, kernel))
+        self.pass(world, 1, adjoints, |pairing, world, adjoints| pairing.backward_some(world, adjoints, sums, kernel))
     }
 
-    /// Only the first step gets the values for the `end` at which the pass starts.
+    /// Only the first step gets the values for the `end` at which the pass starts. A step returns whether the pass is done.
     fn pass(
         &self,
         world: &mut World,
         end: usize,
         values: &(impl Source<V> + ?Sized),
-        mut step: impl FnMut(&mut Pairings<V>, &mut World, &[V]) -> Result<bool>,
+        mut step: impl FnMut(&mut KernelPairing<V>, &mut World, &[V]) -> Result<bool>,
     ) -> Result<()> {
-        let check =
-            || values.open().and_then(|values| self.try_read()?.check_count(end, values.len()).map(|()| values));
+        let check = || {
+            values
+                .open()
+                .and_then(|values| self.try_read()?.pairing.check_count("tape", end, values.len()).map(|()| values))
+        };
         engine::steps_after_check(world, check, |world, values| {
-            step(&mut *self.try_write()?, world, values.as_ref().map_or(&[], |values| values))
+            step(&mut self.try_write()?.pairing, world, values.as_ref().map_or(&[], |values| values))
+                .map(|is_done| !is_done)
         })
     }
 }

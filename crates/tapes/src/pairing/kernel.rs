@@ -1,8 +1,8 @@
-//! The arithmetic that a solver gives to a tape of pairs.
+//! The arithmetic that a solver gives for its pairs.
 
 use hashferry_core::Result;
 
-/// Some pairs, no two of which share a term. A pair's first term is one that asked for the other.
+/// Some pairs, no two of which share a term. On a tape, a pair's first term is one that asked for the other.
 #[derive(Clone, Copy, Debug)]
 pub struct Pairs<'a> {
     /// The layer of each.
