@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """Runs one kicked Ising problem on a pairing, on layers, on sparse MPI and in the bundled propagator.
 
-It needs hashferry on the PATH and in pkg-config, and Open MPI. It exits with 1 if an answer differs.
+It needs hashferry on the PATH and in pkg-config, and Open MPI. It exits with 1 if an answer differs. The solver is in
+C++. For those in other languages, put the Rust example `own_pairs` on the PATH, and install the Python package.
 """
 
 import argparse
@@ -20,6 +21,7 @@ from pathlib import Path
 
 HERE = Path(__file__).parent
 WAYS = ["pairing", "layers", "sparse MPI", "propagator", "propagator, with errors"]
+LANGUAGES = ["pairing in C", "pairing in Rust", "pairing in Python"]
 MPI_ON_THIS_MACHINE = "--allow-run-as-root --oversubscribe --bind-to none --host localhost --mca pml ob1"
 MPI_ON_THIS_MACHINE += " --mca btl self,vader --mca oob_tcp_if_include lo"
 
@@ -40,13 +42,17 @@ class Run:
     peak_mib: float
 
 
-def compile_solvers(folder: Path) -> None:
+def compile_solvers(folder: Path, ways: list[str]) -> None:
     flags = ["-std=c++20", "-O3", *["-mpopcnt"] * (os.uname().machine == "x86_64")]
     library = shlex.split(subprocess.check_output(["pkg-config", "--cflags", "--libs", "hashferry"], text=True))
     for way, example in ("layers", "own_arrays"), ("pairing", "own_pairs"):
         source = HERE / f"../../examples/cpp/{example}.cpp"
         subprocess.run(["c++", *flags, source, *library, "-o", folder / way], check=True)
-    subprocess.run(["mpicxx", *flags, HERE / "on_mpi.cpp", "-o", folder / "mpi"], check=True)
+    if "pairing in C" in ways:
+        source = HERE / "../../examples/c/own_pairs.c"
+        subprocess.run(["cc", *flags[1:], source, *library, "-lm", "-o", folder / "pairing in C"], check=True)
+    if "sparse MPI" in ways:
+        subprocess.run(["mpicxx", *flags, HERE / "on_mpi.cpp", "-o", folder / "mpi"], check=True)
 
 
 def angles_at(options: argparse.Namespace, point: int) -> list[float]:
@@ -96,8 +102,13 @@ def read_answer(job: subprocess.Popen[str], log: Path) -> Answer:
 
 def run(way: str, options: argparse.Namespace, points: int, folder: Path) -> Run:
     problem = [options.side, options.kicks, *options.angles, options.least, points]
-    if way in ("pairing", "layers"):
-        words = ["hashferry", "run", "-n", options.n, "--", folder / way, *problem]
+    if way in ("pairing", "layers", *LANGUAGES):
+        script = HERE.resolve() / "../../examples/python/own_pairs.py"
+        programs: dict[str, list[object]] = {
+            "pairing in Rust": ["own_pairs"],
+            "pairing in Python": [sys.executable, script],
+        }
+        words = ["hashferry", "run", "-n", options.n, "--", *programs.get(way, [folder / way]), *problem]
     elif way == "sparse MPI":
         words = ["mpirun", *MPI_ON_THIS_MACHINE.split(), "-n", options.n, folder / "mpi", *problem]
     else:
@@ -138,13 +149,13 @@ def main() -> None:
     parser.add_argument("--least", type=float, default=3e-5, help="the least coefficient of a new term")
     parser.add_argument("--points", type=int, default=11, choices=range(2, 51), metavar="2-50")
     parser.add_argument("--repeats", type=int, default=3)
-    parser.add_argument("--ways", nargs="+", choices=WAYS, default=WAYS, metavar="WAY", help=f"some of {WAYS}")
+    parser.add_argument("--ways", nargs="+", choices=WAYS + LANGUAGES, default=WAYS)
     options = parser.parse_args()
 
     # A gradient's CPU time is the difference between a job with one point and a job with many.
     runs: dict[str, list[tuple[Run, Run]]] = {way: [] for way in options.ways}
     with tempfile.TemporaryDirectory() as name:
-        compile_solvers(folder := Path(name))
+        compile_solvers(folder := Path(name), options.ways)
         for way in options.ways * options.repeats:
             runs[way].append((run(way, options, 1, folder), run(way, options, options.points, folder)))
 

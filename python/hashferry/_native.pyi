@@ -25,10 +25,12 @@ __all__ = [
     "Error",
     "Evaluation",
     "InputError",
+    "KernelPairing",
     "Keys",
     "LinearHash",
     "OpenLayer",
     "PairTape",
+    "Pairing",
     "PartnerLostError",
     "Propagator",
     "Replay",
@@ -311,6 +313,92 @@ class PairTape:
         """The "pairs", "kept_pairs" and "stages" of a compiled tape."""
     def clear(self) -> None:
         """Forgets all layers, within a step."""
+
+@final
+class Pairing:
+    """Prunes and replays the pairs of a solver that keeps its own index and arrays, as the propagator does its own.
+
+    Every method is collective, and none passes a safe point. Name it at each `World.safe_point`, and get it back with
+    `world.restore(name, Pairing(world, circuit))`. With a `name` it is declared state instead. It empties the circuit.
+    """
+
+    def __new__(cls, world: World, circuit: Circuit, name: str | None = None) -> Pairing: ...
+    @property
+    def layers(self) -> int:
+        """How many it has taken."""
+    @property
+    def is_finished(self) -> bool: ...
+    def add(self, layer: int, keys: _Keys) -> None:
+        """Takes over the layer of the circuit's next rotation, which can still be replayed until the next call.
+
+        It has each pair once. The end whose tag is odd gains the sine times its partner, and the other loses that.
+        `keys` are those of all slots. No term may ever change its slot.
+        """
+    def finish(
+        self,
+        keys: _Keys,
+        slots: _Indices,
+        worths: ArrayLike,
+        *,
+        point: Sequence[float] | NDArray[np.float64] | None = None,
+        values: ArrayLike | None = None,
+    ) -> None:
+        """Ends the build. The value is the sum of the coefficients in these slots, times their worths.
+
+        Given the `point` of the build and the solver's own `values` by slot, the first evaluation fails unless the
+        pairs give the same value there. Nothing needs the solver's keys or values after this.
+        """
+    def evaluate_some(self, point: Sequence[float] | NDArray[np.float64]) -> tuple[float, NDArray[np.float64]] | None:
+        """Does one stage's work, and returns the value and the gradient once they are there.
+
+        Pass a safe point between the calls. The first point takes the pruning too.
+        """
+
+@final
+class KernelPairing:
+    """Like a `Pairing`, for layers whose arithmetic is a kernel of the solver's, such as a `PairTape` takes."""
+
+    def __new__(
+        cls,
+        world: World,
+        words: int = 1,
+        dtype: DTypeLike | None = None,
+        name: str | None = None,
+        *,
+        has_idle_terms: bool = True,
+    ) -> KernelPairing: ...
+    @property
+    def layers(self) -> int:
+        """How many it has taken."""
+    @property
+    def is_started(self) -> bool: ...
+    @property
+    def is_finished(self) -> bool: ...
+    def start(self, keys: _Keys, inputs: _Indices) -> None:
+        """Names the slots that have a value before the first layer. `keys` are those of all slots."""
+    def add(self, layer: int, shift: int | Sequence[int] | _Keys, keys: _Keys) -> None:
+        """Takes over a layer that pairs terms with their keys XOR `shift`. It can be replayed until the next call.
+
+        It has each pair once. A pair's first term has twice the pair's tag, and its second has one more.
+        """
+    def finish(self, keys: _Keys, outputs: _Indices) -> None:
+        """Ends the layers. Whatever cannot reach the slots in `outputs` is dropped."""
+    def forward_some(self, inputs: NDArray[Any], kernel: object) -> bool:
+        """Does one stage's work, and returns whether the `outputs` are there. A pass's first call reads the inputs."""
+    def backward_some(self, adjoints: NDArray[Any], sums: int, kernel: object) -> bool:
+        """Likewise follows a forward pass back, from the adjoint of each output to so many `sums`."""
+    @property
+    def outputs(self) -> NDArray[Any]:
+        """A copy of the outputs of the last forward pass."""
+    @property
+    def sums(self) -> NDArray[np.float64]:
+        """The kernel's sums over all ranks, from the last backward pass."""
+    @property
+    def input_adjoints(self) -> NDArray[Any]:
+        """A copy of the inputs' adjoints, which is empty unless the last pass went backward."""
+    @property
+    def counts(self) -> dict[str, int]:
+        """The "pairs", "kept_pairs" and "stages", once the first pass has pruned them."""
 
 @final
 class Column:

@@ -1,4 +1,4 @@
-//! An observable and its gates, for a propagator.
+//! An observable and its gates, for a propagator or a pairing.
 
 use hashferry::{Angle, CircuitWriter};
 use pyo3::exceptions::PyValueError;
@@ -11,7 +11,7 @@ use crate::number::Real;
 
 #[pyclass(name = "Circuit", module = "hashferry")]
 pub struct PyCircuit {
-    /// `None` once a propagator has taken it.
+    /// `None` once a propagator or a pairing has taken it.
     writer: Option<CircuitWriter>,
     #[pyo3(get)]
     pub words: usize,
@@ -20,7 +20,7 @@ pub struct PyCircuit {
 }
 
 fn unused<T>(writer: Option<T>) -> PyResult<T> {
-    writer.ok_or_else(|| UsageError::new_err("a propagator has taken this circuit"))
+    writer.ok_or_else(|| UsageError::new_err("a propagator or a pairing has taken this circuit"))
 }
 
 impl PyCircuit {

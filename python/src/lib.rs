@@ -11,6 +11,7 @@ mod digest;
 mod error;
 mod hash;
 mod join;
+mod kept;
 mod keys;
 mod layer;
 mod loans;
@@ -51,7 +52,7 @@ mod _native {
         set_order::{lay_out_set, layout_of_set},
         shelf::PyShelf,
         table::PyTable,
-        tape::{PyAddTape, PyPairTape},
+        tape::{PyAddTape, PyKernelPairing, PyPairTape, PyPairing},
         variable::PyVariable,
         world::PyWorld,
     };

@@ -1,69 +1,32 @@
 //! A shelf of numpy arrays.
 
-use std::sync::{Arc, Mutex};
-
 use hashferry::engine::SolverShelf;
-use hashferry::{Buffer, Declared, Error, Result};
+use hashferry::{Buffer, Result};
 use numpy::{PyArrayDescr, PyArrayDescrMethods};
 use pyo3::exceptions::{PyIndexError, PyTypeError};
 use pyo3::prelude::*;
 
 use crate::array::{self, Array};
 use crate::error::{UsageError, ensure, raise};
-use crate::loans::locked;
-use crate::parts::Lease;
+use crate::kept::{Kept, Named};
 use crate::world::PyWorld;
 
 #[pyclass(frozen, sequence, name = "Shelf", module = "hashferry")]
 pub struct PyShelf {
     world: Py<PyWorld>,
     pub dtype: Py<PyArrayDescr>,
-    kept: Kept,
-}
-
-enum Kept {
-    Declared {
-        shelf: Declared<SolverShelf>,
-        _lease: Lease,
-    },
-    /// Shared only with a safe point that is saving it.
-    ByTheSolver(Mutex<Arc<SolverShelf>>),
-}
-
-impl Kept {
-    fn look<T>(&self, look: impl FnOnce(&SolverShelf) -> Result<T>) -> Result<T> {
-        match self {
-            Self::Declared { shelf, .. } => look(&*shelf.try_read()?),
-            Self::ByTheSolver(shelf) => look(&locked(shelf)),
-        }
-    }
-
-    fn change(&self, change: impl FnOnce(&mut SolverShelf) -> Result<()>) -> Result<()> {
-        let in_use = || Error::Usage("another thread is saving this shelf".to_owned());
-        match self {
-            Self::Declared { shelf, .. } => change(&mut *shelf.try_write()?),
-            Self::ByTheSolver(shelf) => change(Arc::get_mut(&mut locked(shelf)).ok_or_else(in_use)?),
-        }
-    }
+    pub kept: Kept<SolverShelf>,
 }
 
 impl PyShelf {
-    /// For a safe point that names it.
-    pub fn undeclared(&self, name: &str) -> PyResult<Arc<SolverShelf>> {
-        match &self.kept {
-            Kept::Declared { .. } => Err(UsageError::new_err(format!("'{name}' is declared, and so is saved for you"))),
-            Kept::ByTheSolver(shelf) => Ok(locked(shelf).clone()),
-        }
-    }
-
     pub fn restored(world: &Bound<'_, PyWorld>, dtype: Bound<'_, PyArrayDescr>, region: &str) -> PyResult<Self> {
         let new = Self::new(world.clone(), None, Some(dtype.into_any()))?;
-        world.get().call(world.py(), |world| new.kept.change(|shelf| shelf.restore(region, &mut world.saved())))?;
+        world.get().call(world.py(), |world| new.kept.resume(region, world))?;
         Ok(new)
     }
 
     /// The world is held meanwhile, since a shelf talks to the agent. A refusal leaves it usable.
-    fn call(&self, py: Python<'_>, call: impl FnOnce(&Kept) -> Result<()> + Send) -> PyResult<()> {
+    fn call(&self, py: Python<'_>, call: impl FnOnce(&Kept<SolverShelf>) -> Result<()> + Send) -> PyResult<()> {
         self.world.get().call(py, |world| world.set_refusal_apart(|_| call(&self.kept)))?.map_err(UsageError::new_err)
     }
 }
@@ -78,19 +41,7 @@ impl PyShelf {
         let is_plain = !dtype.has_object() && !dtype.has_subarray() && dtype.itemsize() > 0;
         ensure!(is_plain, PyTypeError, "a shelf cannot hold {dtype}; its elements are plain data of a fixed size");
         let element = dtype.to_string();
-        let kept = match name {
-            Some(name) => {
-                let (shelf, _lease) = world.get().declare_part(py, name, |world| {
-                    let empty = SolverShelf::new(world, &element);
-                    Declared::new(world, name, empty)
-                })?;
-                Kept::Declared { shelf, _lease }
-            }
-            None => {
-                let empty = world.get().call(py, |world| Ok(SolverShelf::new(world, &element)))?;
-                Kept::ByTheSolver(Mutex::new(Arc::new(empty)))
-            }
-        };
+        let kept = Kept::new(&world, name, |world| Ok(SolverShelf::new(world, &element)))?;
         Ok(Self { world: world.unbind(), dtype: dtype.unbind(), kept })
     }
 

@@ -6,7 +6,6 @@
 use std::cell::OnceCell;
 use std::sync::Arc;
 
-use hashferry::engine::SolverShelf;
 use hashferry::{Buffer, Element, Result, Save, Table, Untyped, World};
 use numpy::{PyArrayDescr, PyUntypedArray};
 use pyo3::exceptions::PyTypeError;
@@ -16,9 +15,11 @@ use zerocopy::{FromBytes, IntoBytes};
 
 use crate::array::{self, Array};
 use crate::error::{UsageError, ensure, in_python};
+use crate::kept::Named;
 use crate::pickle::loads;
 use crate::shelf::PyShelf;
 use crate::table::PyTable;
+use crate::tape::{PyKernelPairing, PyPairing};
 use crate::world::{PyWorld, Session};
 
 const NAMES: &str = "hashferry._names";
@@ -26,6 +27,7 @@ const NAMES: &str = "hashferry._names";
 const ARRAY: &str = "array";
 const TABLE: &str = "table";
 const SHELF: &str = "shelf";
+const PAIRING: &str = "pairing";
 const GROUP: &str = "group";
 const MEMBER: &str = "member";
 
@@ -44,10 +46,19 @@ fn read<T: Element>(world: &mut World, old_rank: Option<u32>, region: &str) -> R
     }
 }
 
+/// A pairing of either class, and what it can come back as.
+fn as_pairing<'a>(value: &'a Bound<'_, PyAny>) -> Option<(&'a dyn Named, String)> {
+    if let Ok(pairing) = value.cast::<PyPairing>() {
+        return Some((&pairing.get().kept, "Pairing".to_owned()));
+    }
+    let pairing = value.cast::<PyKernelPairing>().ok()?.get();
+    Some((pairing.kept(), format!("KernelPairing of {}", pairing.dtype(value.py()))))
+}
+
 enum Body {
     Array(Array),
     Table(Arc<Table>),
-    Shelf(Arc<SolverShelf>),
+    Part(Arc<dyn hashferry::Part>),
     None,
 }
 
@@ -70,7 +81,11 @@ impl Saved {
             }
             _ if value.is_instance_of::<PyShelf>() => {
                 let shelf = value.cast::<PyShelf>()?.get();
-                (SHELF, shelf.dtype.bind(py).clone().into_any(), Body::Shelf(shelf.undeclared(&name)?))
+                (SHELF, shelf.dtype.bind(py).clone().into_any(), Body::Part(shelf.kept.undeclared(&name)?))
+            }
+            _ if as_pairing(value).is_some() => {
+                let (pairing, kind) = as_pairing(value).expect("it was just now");
+                (PAIRING, kind.into_pyobject(py)?.into_any(), Body::Part(pairing.undeclared(&name)?))
             }
             (_, Ok(array)) if is_plain => {
                 let layout = (array.dtype(py), value.getattr("shape")?);
@@ -89,7 +104,7 @@ impl Saved {
     fn add_to<'a>(&'a self, save: &mut Save<'a>) {
         save.rewrite(&head_region(&self.name), &self.head);
         let body = match &self.body {
-            Body::Shelf(shelf) => return shelf.save(&body_region(&self.name), save),
+            Body::Part(part) => return part.save(&body_region(&self.name), save),
             Body::Array(array) => array.elements(),
             Body::Table(table) => table.keys().as_bytes(),
             Body::None => &[],
@@ -113,11 +128,14 @@ impl State {
             for (name, value) in values.iter().flat_map(|values| values.bind(py).iter()) {
                 let name: String = name.extract()?;
                 ensure!(all.iter().all(|saved| saved.name != name), UsageError, "'{name}' is saved twice");
-                if value.is_instance_of::<PyTable>() || value.is_instance_of::<PyShelf>() {
+                if value.is_instance_of::<PyTable>()
+                    || value.is_instance_of::<PyShelf>()
+                    || as_pairing(&value).is_some()
+                {
                     ensure!(
                         !tables.contains(&value.as_ptr()),
                         UsageError,
-                        "'{name}' is a table or a shelf that has another name too"
+                        "'{name}' is a table, a shelf or a pairing that has another name too"
                     );
                     tables.push(value.as_ptr());
                 } else {
@@ -254,6 +272,18 @@ impl PyWorld {
                 ensure!(old_rank.is_none(), UsageError, "'{name}' is a shelf, which cannot move to another rank");
                 drop(session);
                 Ok(Bound::new(py, PyShelf::restored(this, detail.cast_into()?, &body_region(name))?)?.into_any())
+            }
+            PAIRING => {
+                ensure!(old_rank.is_none(), UsageError, "'{name}' is a pairing, which cannot move to another rank");
+                let Some((pairing, _)) = as_pairing(&default).filter(|(_, kind)| detail.eq(kind).unwrap_or(false))
+                else {
+                    return Err(UsageError::new_err(format!(
+                        "'{name}' is a {detail}; give a new one as the default, and it is filled"
+                    )));
+                };
+                pairing.undeclared(name)?;
+                session.call(py, |world| pairing.resume(&body_region(name), world))?;
+                Ok(default)
             }
             GROUP => session.read_member(py, [name, name], old_rank),
             MEMBER => session.read_member(py, [&detail.to_string(), name], old_rank),

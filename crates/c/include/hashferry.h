@@ -50,6 +50,10 @@ typedef struct hf_array hf_array;
 // An observable's terms, and then the gates in the order in which they act on those. Every rank writes the same.
 typedef struct hf_circuit hf_circuit;
 
+// Like an `hf_pairing`, for layers whose arithmetic is an `hf_pair_kernel`. Start it, add each layer, finish it, and then
+// run passes. No call passes a safe point.
+typedef struct hf_kernel_pairing hf_kernel_pairing;
+
 // This rank's keys, as declared state. Slots count from 0 in order of insertion. The calls that take no world may be
 // made in a callback.
 typedef struct hf_keys hf_keys;
@@ -435,7 +439,7 @@ typedef struct hf_pair_results {
     uint64_t pairs;
     // Those that can reach an output.
     uint64_t kept_pairs;
-    // The exchanges of a pass.
+    // The stages of a pass, each of which takes an exchange at most.
     uint64_t stages;
     // The length of `outputs`.
     size_t output_count;
@@ -464,7 +468,7 @@ typedef struct hf_region {
     const void *data;
     // Their size.
     size_t bytes;
-    // `HF_ARRAY_OF(type)`, `HF_REWRITTEN`, `HF_KEPT`, `HF_SHELF` or `HF_PAIRING`.
+    // `HF_ARRAY_OF(type)`, `HF_REWRITTEN`, `HF_KEPT`, `HF_SHELF`, `HF_PAIRING` or `HF_KERNEL_PAIRING`.
     hf_change change;
 } hf_region;
 
@@ -658,6 +662,9 @@ typedef struct hf_bytes {
 
 // `data` is an `hf_pairing` from `hf_pairing_new`. `bytes` is ignored.
 #define HF_PAIRING 4
+
+// The same for an `hf_kernel_pairing` with no name.
+#define HF_KERNEL_PAIRING 5
 
 // Open rounds, to keys that are spread evenly.
 #define HF_EVEN 0
@@ -1291,8 +1298,83 @@ hf_status hf_pair_tape_results(const struct hf_pair_tape *tape, struct hf_pair_r
 // Forgets all layers, so that others can be recorded. Collective, and within a step.
 hf_status hf_pair_tape_clear(struct hf_world *world, struct hf_pair_tape *tape);
 
-// Frees a tape, or NULL. Once it is compiled, its layers go with it.
+// Frees a tape, or NULL. Until it is compiled, its layers stay.
 void hf_pair_tape_free(struct hf_pair_tape *tape);
+
+// Makes an empty one, for keys of so many `words`. Collective. Values are as for `hf_add_tape_declare`. With
+// `has_idle_terms`, layers also change terms that they do not pair.
+//
+// With a `name` it is declared state. With NULL, name it at each safe point as a region of `HF_KERNEL_PAIRING`.
+hf_status hf_kernel_pairing_new(struct hf_world *world,
+                                const char *name,
+                                hf_type type,
+                                size_t width,
+                                size_t words,
+                                bool has_idle_terms,
+                                struct hf_kernel_pairing **pairing);
+
+// Like `hf_pairing_restore`.
+hf_status hf_kernel_pairing_restore(struct hf_world *world, const char *name, struct hf_kernel_pairing *pairing);
+
+// Gives how many layers it has taken, and whether it is started and finished.
+hf_status hf_kernel_pairing_progress(struct hf_world *world,
+                                     const struct hf_kernel_pairing *pairing,
+                                     uint64_t *layers,
+                                     bool *is_started,
+                                     bool *is_finished);
+
+// Names the `count` slots that have a value before the first layer, where all others start as 0. Collective. `keys` are
+// those of all `slots`, back to back.
+hf_status hf_kernel_pairing_start(struct hf_world *world,
+                                  struct hf_kernel_pairing *pairing,
+                                  const uint64_t *keys,
+                                  size_t slots,
+                                  const uint32_t *inputs,
+                                  size_t count);
+
+// Takes over a layer that pairs terms with their keys XOR `shift`. Collective. It can still be replayed until the next call.
+// It has each pair once. A pair's first term has twice the pair's tag, which is below 65536, and its second has one more.
+hf_status hf_kernel_pairing_add(struct hf_world *world,
+                                struct hf_kernel_pairing *pairing,
+                                hf_layer layer,
+                                const uint64_t *shift,
+                                const uint64_t *keys,
+                                size_t slots);
+
+// Ends the layers, given the `count` slots whose values are wanted after the last. Collective. Nothing needs the solver's
+// keys or index after it.
+hf_status hf_kernel_pairing_finish(struct hf_world *world,
+                                   struct hf_kernel_pairing *pairing,
+                                   const uint64_t *keys,
+                                   size_t slots,
+                                   const uint32_t *outputs,
+                                   size_t count);
+
+// Does one stage's work toward the outputs. Collective. Call it until it sets `is_done`, with a safe point between the
+// calls. The first call of a pass reads a value for each of `count` inputs. The first pass takes the pruning too.
+hf_status hf_kernel_pairing_forward_some(struct hf_world *world,
+                                         struct hf_kernel_pairing *pairing,
+                                         const void *inputs,
+                                         size_t count,
+                                         const struct hf_pair_kernel *kernel,
+                                         bool *is_done);
+
+// Likewise follows the last forward pass back from the adjoint of each output. The kernel adds to so many `sums`.
+hf_status hf_kernel_pairing_backward_some(struct hf_world *world,
+                                          struct hf_kernel_pairing *pairing,
+                                          const void *adjoints,
+                                          size_t count,
+                                          size_t sums,
+                                          const struct hf_pair_kernel *kernel,
+                                          bool *is_done);
+
+// Reads its sizes, and what its last passes gave. The pointers are dead after its next pass or step.
+hf_status hf_kernel_pairing_results(struct hf_world *world,
+                                    const struct hf_kernel_pairing *pairing,
+                                    struct hf_pair_results *results);
+
+// Frees one, or NULL.
+void hf_kernel_pairing_free(struct hf_kernel_pairing *pairing);
 
 // Marks a place from which the solver can resume, given these regions and its layers. Collective, but it mostly
 // stores nothing, and waits for a commit only after running for 9.5 s past the last one. `prepare` may be NULL.

@@ -8,6 +8,7 @@ use crate::foreign::{array, array_mut, one, out, text};
 use crate::pairing::hf_pairing;
 use crate::shelf::hf_shelf;
 use crate::status::{escape_on_error, hf_status, require, returned};
+use crate::tape::kernel_pairing::hf_kernel_pairing;
 use crate::types::Types;
 use crate::value::{hf_type, with_type};
 use crate::world::{enter, hf_world};
@@ -27,6 +28,8 @@ pub const HF_KEPT: hf_change = 2;
 pub const HF_SHELF: hf_change = 3;
 /// `data` is an `hf_pairing` from `hf_pairing_new`. `bytes` is ignored.
 pub const HF_PAIRING: hf_change = 4;
+/// The same for an `hf_kernel_pairing` with no name.
+pub const HF_KERNEL_PAIRING: hf_change = 5;
 /// Where `HF_ARRAY_OF` puts the type.
 pub const HF_TYPE_SHIFT: u32 = 8;
 
@@ -39,7 +42,7 @@ pub struct hf_region {
     pub data: *const c_void,
     /// Their size.
     pub bytes: usize,
-    /// `HF_ARRAY_OF(type)`, `HF_REWRITTEN`, `HF_KEPT`, `HF_SHELF` or `HF_PAIRING`.
+    /// `HF_ARRAY_OF(type)`, `HF_REWRITTEN`, `HF_KEPT`, `HF_SHELF`, `HF_PAIRING` or `HF_KERNEL_PAIRING`.
     pub change: hf_change,
 }
 
@@ -67,6 +70,10 @@ impl hf_region {
                 let pairing = one(self.data.cast::<hf_pairing>(), "data")?.kept.undeclared("pairing")?;
                 _ = save.map(|save| pairing.save(name, save));
             }
+            HF_KERNEL_PAIRING => {
+                let pairing = one(self.data.cast::<hf_kernel_pairing>(), "data")?.pairing.undeclared()?;
+                _ = save.map(|save| pairing.save(name, save));
+            }
             other => {
                 require!(other == element << HF_TYPE_SHIFT, "{other} is not an hf_change");
                 with_type!(element, V => self.add_array::<V>(name, save.as_deref_mut()))?;
@@ -90,8 +97,12 @@ impl hf_region {
 
 /// Two names would share one stream.
 fn check_shelves_differ(regions: &[hf_region]) -> Result<()> {
-    let shelves =
-        || regions.iter().filter(|region| matches!(region.change, HF_SHELF | HF_PAIRING)).map(|region| region.data);
+    let shelves = || {
+        regions
+            .iter()
+            .filter(|region| matches!(region.change, HF_SHELF | HF_PAIRING | HF_KERNEL_PAIRING))
+            .map(|region| region.data)
+    };
     let has_repeat = shelves().enumerate().any(|(index, shelf)| shelves().take(index).any(|other| other == shelf));
     require!(!has_repeat, "one shelf or pairing is saved under two names");
     Ok(())

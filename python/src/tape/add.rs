@@ -181,7 +181,7 @@ impl PyAddTape {
         ensure!(!self.has_weights || factors.is_none(), PyValueError, "a tape that has weights takes no factors");
         let (world, check) = (self.world.get(), |factors: &Bound<'_, PyAny>| self.values.check("factors", factors));
         let factors = factors.map(|factors| Given::new(world, factors, &check)).transpose()?;
-        super::run_pass(world, py, |world| self.tape.replay(world, direction, column, factors.as_ref()))
+        super::refusable(world, py, |world| self.tape.replay(world, direction, column, factors.as_ref()))
     }
 
     fn clear(&self, py: Python<'_>) -> PyResult<()> {

@@ -1,4 +1,4 @@
-//! The kernel of a tape of pairs, as the methods of a Python object. Each gets copies, and returns new values.
+//! A solver's kernel for its pairs, as the methods of a Python object. Each gets copies, and returns new values.
 
 use hashferry::{Idle, PairKernel, Pairs, Result};
 use numpy::{PyArray1, PyArrayDescr, PyArrayMethods};
@@ -12,6 +12,9 @@ use crate::array::{self, Array};
 use crate::error::{ensure, in_python};
 use crate::loans::Loans;
 use crate::number::Number;
+
+/// A call into numpy costs as much as some thousand pairs do, so blocks are far larger than the cache would want.
+pub const BLOCK_TERMS: u32 = 1 << 16;
 
 pub struct Methods<'a> {
     pub object: &'a Py<PyAny>,

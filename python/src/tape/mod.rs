@@ -1,9 +1,12 @@
-//! Tapes over numpy arrays.
+//! Tapes and pairings over numpy arrays.
 
 mod add;
 mod given;
 mod kernel;
+mod kernel_pairing;
+mod pairing;
 mod pairs;
+mod results;
 
 use hashferry::{Buffer, Result, World};
 use numpy::{PyArray1, PyArrayDescr, PyArrayMethods};
@@ -11,6 +14,8 @@ use pyo3::exceptions::{PyTypeError, PyValueError};
 use pyo3::prelude::*;
 
 pub use self::add::PyAddTape;
+pub use self::kernel_pairing::PyKernelPairing;
+pub use self::pairing::PyPairing;
 pub use self::pairs::PyPairTape;
 use crate::array::Array;
 use crate::error::{ensure, in_python};
@@ -65,7 +70,18 @@ fn indices(name: &'static str, numbers: Option<&Bound<'_, PyAny>>) -> PyResult<V
     numbers.map_or(Ok(Vec::new()), |numbers| Ok(Array::new(name, numbers)?.indices(numbers.py())?.into_owned()))
 }
 
-/// Makes a pass. Only the tape knows how many values that needs, and a wrong number leaves the world usable.
-fn run_pass(world: &PyWorld, py: Python<'_>, pass: impl FnOnce(&mut World) -> Result<()> + Send) -> PyResult<()> {
-    world.call(py, |world| world.set_refusal_apart(pass))?.map_err(PyValueError::new_err)
+/// One word, or a sequence of them.
+fn shift_words(shift: &Bound<'_, PyAny>, words: usize) -> PyResult<Vec<u64>> {
+    let shift: Vec<u64> = shift.extract().map(|word| vec![word]).or_else(|_| shift.extract())?;
+    ensure!(shift.len() == words, PyValueError, "shift must have {words} words, not {}", shift.len());
+    Ok(shift)
+}
+
+/// For a call whose arguments only the library can check. A refusal of those leaves the world usable.
+fn refusable<T: Send>(
+    world: &PyWorld,
+    py: Python<'_>,
+    call: impl FnOnce(&mut World) -> Result<T> + Send,
+) -> PyResult<T> {
+    world.call(py, |world| world.set_refusal_apart(call))?.map_err(PyValueError::new_err)
 }

@@ -7,29 +7,25 @@ use hashferry::{Asks, Budget, Buffer, Layer, PairCounts, PairOptions, PairTape, 
 use numpy::PyArray1;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
-use zerocopy::IntoBytes;
 
 use super::given::Given;
-use super::kernel::Methods;
-use super::{Values, indices, resolver};
-use crate::array::{self, Array};
+use super::kernel::{BLOCK_TERMS, Methods};
+use super::results::{Which, named_counts};
+use super::{Values, indices, resolver, shift_words};
+use crate::array::Array;
 use crate::error::{ensure, raise};
 use crate::hash::PyLinearHash;
 use crate::number::{Number, with_number};
 use crate::parts::Lease;
 use crate::world::PyWorld;
 
-/// A call into numpy costs as much as some thousand pairs do, so blocks are far larger than the cache would want.
-const BLOCK_TERMS: u32 = 1 << 16;
-
 trait AnyTape: Send + Sync {
     fn record(&self, world: &mut World, asks: Asks<'_>, resolve: &Py<PyAny>) -> Result<Layer>;
     fn compile(&self, world: &mut World, terms: Terms<'_, Given<'_>, Given<'_>, Given<'_>>) -> Result<()>;
     /// A pass that goes backward has its number of sums.
     fn pass(&self, world: &mut World, values: &Given<'_>, sums: Option<usize>, kernel: Methods<'_>) -> Result<()>;
-    /// The outputs, or else the adjoints of the inputs.
-    fn copy_ends(&self, budget: &Budget, are_outputs: bool) -> Result<Buffer<u8>>;
-    fn sums_and_counts(&self) -> Result<(Vec<f64>, PairCounts)>;
+    fn copy(&self, budget: &Budget, which: Which) -> Result<Buffer<u8>>;
+    fn counts(&self) -> Result<PairCounts>;
     fn clear(&self, world: &mut World) -> Result<()>;
 }
 
@@ -49,14 +45,12 @@ impl<V: Number> AnyTape for PairTape<V> {
         }
     }
 
-    fn copy_ends(&self, budget: &Budget, are_outputs: bool) -> Result<Buffer<u8>> {
-        let (tape, mut copy) = (self.try_read()?, Buffer::new(budget));
-        copy.extend_from_slice(if are_outputs { tape.outputs() } else { tape.input_adjoints() }.as_bytes())?;
-        Ok(copy)
+    fn copy(&self, budget: &Budget, which: Which) -> Result<Buffer<u8>> {
+        self.try_read().and_then(|tape| which.copy(budget, [tape.outputs(), tape.input_adjoints()], tape.sums()))
     }
 
-    fn sums_and_counts(&self) -> Result<(Vec<f64>, PairCounts)> {
-        self.try_read().map(|tape| (tape.sums().to_vec(), tape.counts()))
+    fn counts(&self) -> Result<PairCounts> {
+        self.try_read().map(|tape| tape.counts())
     }
 
     fn clear(&self, world: &mut World) -> Result<()> {
@@ -89,14 +83,11 @@ impl PyPairTape {
         let check = |values: &Bound<'_, PyAny>| self.values.check(name, values);
         let values = Given::new(world, values, &check)?;
         let kernel = Methods { object: &kernel, dtype: &self.values.dtype, words: self.words, loans: &world.loans };
-        super::run_pass(world, py, |world| self.tape.pass(world, &values, sums, kernel))
+        super::refusable(world, py, |world| self.tape.pass(world, &values, sums, kernel))
     }
 
-    fn ends<'py>(&self, py: Python<'py>, are_outputs: bool) -> PyResult<Bound<'py, PyAny>> {
-        let (bytes, dtype) =
-            (self.tape.copy_ends(&self.world.get().budget, are_outputs).map_err(raise)?, self.values.dtype.bind(py));
-        let rows = bytes.len() / array::size_bytes(dtype, &[]);
-        array::wrap(bytes, dtype.clone(), &[rows])
+    fn result<'py>(&self, py: Python<'py>, which: Which) -> PyResult<Bound<'py, PyAny>> {
+        which.wrap(py, self.tape.copy(&self.world.get().budget, which).map_err(raise)?, &self.values)
     }
 }
 
@@ -130,8 +121,7 @@ impl PyPairTape {
         tags: Option<&Bound<'_, PyAny>>,
     ) -> PyResult<u64> {
         let (py, slots, tags) = (slots.py(), indices("slots", Some(slots))?, indices("tags", tags)?);
-        let shift: Vec<u64> = shift.extract().map(|word| vec![word]).or_else(|_| shift.extract())?;
-        ensure!(shift.len() == self.words, PyValueError, "shift must have {} words, not {}", self.words, shift.len());
+        let shift = shift_words(shift, self.words)?;
         let keys = Array::keys(keys, self.words)?;
         keys.check_rows(slots.len(), "slot")?;
         ensure!(
@@ -165,23 +155,22 @@ impl PyPairTape {
 
     #[getter]
     fn outputs<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
-        self.ends(py, true)
+        self.result(py, Which::Outputs)
     }
 
     #[getter]
     fn input_adjoints<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
-        self.ends(py, false)
+        self.result(py, Which::InputAdjoints)
     }
 
     #[getter]
-    fn sums<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyArray1<f64>>> {
-        Ok(PyArray1::from_vec(py, self.tape.sums_and_counts().map_err(raise)?.0))
+    fn sums<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
+        self.result(py, Which::Sums)
     }
 
     #[getter]
     fn counts(&self) -> PyResult<BTreeMap<&'static str, u64>> {
-        let PairCounts { pairs, kept_pairs, stages } = self.tape.sums_and_counts().map_err(raise)?.1;
-        Ok(BTreeMap::from([("pairs", pairs), ("kept_pairs", kept_pairs), ("stages", stages)]))
+        self.tape.counts().map(named_counts).map_err(raise)
     }
 
     fn clear(&self, py: Python<'_>) -> PyResult<()> {

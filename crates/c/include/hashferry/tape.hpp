@@ -10,6 +10,7 @@
 #ifndef HASHFERRY_TAPE_HPP
 #define HASHFERRY_TAPE_HPP
 
+#include "kernel.hpp"
 #include "state.hpp"
 
 namespace hf {
@@ -152,14 +153,7 @@ private:
 
 // Layers that each pair some terms with their keys XOR a generator, and replace the two values of each pair. A key has
 // so many words. All calls that are not const are collective.
-//
-// A kernel takes one pair or one term a call. The library may call it on any rank, and more than once. With
-// `Pair = std::array<T, 2>`, of which the first is a term that asked:
-//
-//   Pair turn(uint32_t layer, uint32_t tag, Pair values)      the values after the layer
-//   T idle(Key key, uint32_t from, uint32_t until, T value)   the value after layers that do not pair the term
-//   Pair turn_back(layer, tag, Pair before, Pair adjoints, std::span<double> sums)   the adjoints before the layer
-//   T idle_back(key, from, until, T before, T adjoint, std::span<double> sums)
+// kernel.hpp says what a kernel is.
 template <Number T, size_t WORDS>
 class PairTape {
 public:
@@ -182,7 +176,7 @@ public:
                         "each term that asks needs one key, and one tag or none");
         const hf_asks asks{shift.data(), slots.size(), slots.data(), words(keys), tags.empty() ? nullptr : tags.data()};
         const auto resolve_all = [&](Words keys, std::span<uint32_t> slots) {
-            for (size_t at = 0; at < slots.size(); at++) slots[at] = resolve(key(keys.data(), at));
+            for (size_t at = 0; at < slots.size(); at++) slots[at] = resolve(Kernels::key(keys.data(), at));
         };
         Layer layer = 0;
         detail::with_resolve(WORDS, resolve_all, [&](hf_resolve callback, void* context) {
@@ -202,7 +196,7 @@ public:
 
     // Takes a source with a value for each input to the outputs(), in steps of its own.
     void forward(auto&& inputs, auto&& kernel) {
-        with_kernel(kernel, 0, [&](const hf_pair_kernel* raw, detail::Relay& relay) {
+        Kernels::lend(kernel, 0, [&](const hf_pair_kernel* raw, detail::Relay& relay) {
             return hf_pair_tape_forward(world_->get(), get(), detail::source<T>(inputs, relay), raw);
         });
     }
@@ -210,7 +204,7 @@ public:
     // Follows a forward pass back from a source with the adjoint of each output, in steps of its own, and fills so many
     // sums().
     void backward(auto&& adjoints, size_t sums, auto&& kernel) {
-        with_kernel(kernel, sums, [&](const hf_pair_kernel* raw, detail::Relay& relay) {
+        Kernels::lend(kernel, sums, [&](const hf_pair_kernel* raw, detail::Relay& relay) {
             return hf_pair_tape_backward(world_->get(), get(), detail::source<T>(adjoints, relay), sums, raw);
         });
     }
@@ -233,65 +227,10 @@ public:
 
 private:
     using Handle = detail::Declared<hf_pair_tape, hf_pair_tape_free>;
+    using Kernels = detail::Kernels<T, WORDS>;
 
     static const uint64_t* words(std::span<const Key> keys) { return keys.empty() ? nullptr : keys.front().data(); }
     static std::span<const T> values(const void* data, size_t count) { return {static_cast<const T*>(data), count}; }
-
-    static Key key(const uint64_t* keys, size_t at) {
-        Key key;
-        for (size_t word = 0; word < WORDS; word++) key[word] = keys[at * WORDS + word];
-        return key;
-    }
-
-    // A function that the kernel lacks stays null, and a pass that needs it says so.
-    template <class Kernel>
-    static void with_kernel(Kernel& kernel, size_t sum_count, auto&& call) {
-        struct Context {
-            Kernel& kernel;
-            size_t sum_count;
-            detail::Relay relay;
-        } context{kernel, sum_count, {}};
-        static constexpr auto each = [](void* pointer, size_t count, auto&& body) noexcept {
-            auto& self = *static_cast<Context*>(pointer);
-            return self.relay.run([&] {
-                for (size_t at = 0; at < count; at++) body(self, at);
-            });
-        };
-        hf_pair_kernel raw{};
-        raw.context = &context;
-        raw.turn = [](void* pointer, const hf_pairs* pairs, void* values) {
-            return each(pointer, pairs->count, [&](Context& self, size_t at) {
-                Pair& pair = static_cast<Pair*>(values)[at];
-                pair = self.kernel.turn(pairs->layers[at], pairs->tags[at], pair);
-            });
-        };
-        if constexpr (requires { kernel.idle(Key{}, 0u, 0u, T{}); })
-            raw.idle = [](void* pointer, const hf_idle* terms, void* values) {
-                return each(pointer, terms->count, [&](Context& self, size_t at) {
-                    T& value = static_cast<T*>(values)[at];
-                    value = self.kernel.idle(key(terms->keys, at), terms->from[at], terms->until[at], value);
-                });
-            };
-        if constexpr (requires { kernel.turn_back(0u, 0u, Pair{}, Pair{}, std::span<double>()); })
-            raw.turn_back = [](void* pointer, const hf_pairs* pairs, const void* before, void* adjoints, double* sums) {
-                return each(pointer, pairs->count, [&](Context& self, size_t at) {
-                    Pair& pair = static_cast<Pair*>(adjoints)[at];
-                    pair =
-                        self.kernel.turn_back(pairs->layers[at], pairs->tags[at], static_cast<const Pair*>(before)[at],
-                                              pair, std::span(sums, self.sum_count));
-                });
-            };
-        if constexpr (requires { kernel.idle_back(Key{}, 0u, 0u, T{}, T{}, std::span<double>()); })
-            raw.idle_back = [](void* pointer, const hf_idle* terms, const void* before, void* adjoints, double* sums) {
-                return each(pointer, terms->count, [&](Context& self, size_t at) {
-                    T& adjoint = static_cast<T*>(adjoints)[at];
-                    adjoint = self.kernel.idle_back(key(terms->keys, at), terms->from[at], terms->until[at],
-                                                    static_cast<const T*>(before)[at], adjoint,
-                                                    std::span(sums, self.sum_count));
-                });
-            };
-        context.relay.check(call(&raw, context.relay));
-    }
 
     World* world_;
     Handle handle_;

@@ -45,3 +45,5 @@ macro_rules! with_value {
 // The header lists functions in this order.
 mod add;
 mod pairs;
+
+pub(crate) mod kernel_pairing;

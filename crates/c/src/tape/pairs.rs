@@ -4,8 +4,8 @@ use std::ffi::{c_char, c_int, c_void};
 use std::ops::Deref;
 
 use hashferry::{
-    Asks, Budget, Buffer, Idle, Layer, PairKernel, PairOptions, PairTape, Pairs, Plain, Result, Source, Terms, Value,
-    World,
+    Asks, Budget, Buffer, Idle, Layer, PairCounts, PairKernel, PairOptions, PairTape, Pairs, Plain, Result, Source,
+    Terms, Value, World,
 };
 
 use super::{Resolve, hf_resolve, resolver};
@@ -135,7 +135,7 @@ pub struct hf_pair_results {
     pub pairs: u64,
     /// Those that can reach an output.
     pub kept_pairs: u64,
-    /// The exchanges of a pass.
+    /// The stages of a pass, each of which takes an exchange at most.
     pub stages: u64,
     /// The length of `outputs`.
     pub output_count: usize,
@@ -149,6 +149,22 @@ pub struct hf_pair_results {
     pub input_count: usize,
     /// The adjoint of each input.
     pub input_adjoints: *const c_void,
+}
+
+impl hf_pair_results {
+    pub(super) fn new<V>(counts: PairCounts, [outputs, inputs]: [&[V]; 2], sums: &[f64]) -> Self {
+        Self {
+            pairs: counts.pairs,
+            kept_pairs: counts.kept_pairs,
+            stages: counts.stages,
+            output_count: outputs.len(),
+            outputs: outputs.as_ptr().cast(),
+            sum_count: sums.len(),
+            sums: sums.as_ptr(),
+            input_count: inputs.len(),
+            input_adjoints: inputs.as_ptr().cast(),
+        }
+    }
 }
 
 /// Layers that each pair some terms with their keys XOR a generator, and replace the two values of each pair. A pass
@@ -233,18 +249,7 @@ impl<V: Value + Send + Sync> AnyTape for PairTape<V> {
 
     fn results(&self) -> Result<hf_pair_results> {
         let tape = self.try_read()?;
-        let (counts, outputs, sums, inputs) = (tape.counts(), tape.outputs(), tape.sums(), tape.input_adjoints());
-        Ok(hf_pair_results {
-            pairs: counts.pairs,
-            kept_pairs: counts.kept_pairs,
-            stages: counts.stages,
-            output_count: outputs.len(),
-            outputs: outputs.as_ptr().cast(),
-            sum_count: sums.len(),
-            sums: sums.as_ptr(),
-            input_count: inputs.len(),
-            input_adjoints: inputs.as_ptr().cast(),
-        })
+        Ok(hf_pair_results::new(tape.counts(), [tape.outputs(), tape.input_adjoints()], tape.sums()))
     }
 
     fn clear(&self, world: &mut World) -> Result<()> {
@@ -366,7 +371,7 @@ pub unsafe extern "C" fn hf_pair_tape_clear(world: *mut hf_world, tape: *mut hf_
     enter(world, |state| one(tape, "tape")?.tape.clear(state.idle()?))
 }
 
-/// Frees a tape, or NULL. Once it is compiled, its layers go with it.
+/// Frees a tape, or NULL. Until it is compiled, its layers stay.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn hf_pair_tape_free(tape: *mut hf_pair_tape) {
     free(tape);

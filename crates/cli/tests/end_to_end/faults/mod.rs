@@ -25,6 +25,7 @@ mod machines;
 mod names;
 pub mod namespace;
 mod networks;
+mod pairings;
 mod parity;
 mod pauses;
 mod placement;
