@@ -137,7 +137,7 @@ def agree(one: Run, other: Run) -> bool:
 
 
 def spread(figures: list[float]) -> str:
-    return f"{statistics.median(figures):.3g} ({min(figures):.3g} to {max(figures):.3g})"
+    return f"{statistics.median(figures):.3g}" + f" ({min(figures):.3g} to {max(figures):.3g})" * (len(figures) > 1)
 
 
 def main() -> None:
@@ -150,29 +150,31 @@ def main() -> None:
     parser.add_argument("--points", type=int, default=11, choices=range(2, 51), metavar="2-50")
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--ways", nargs="+", choices=WAYS + LANGUAGES, default=WAYS)
+    parser.add_argument("--no-cpu", action="store_true", help="leave out the jobs of one point, and the CPU times")
     options = parser.parse_args()
 
     # A gradient's CPU time is the difference between a job with one point and a job with many.
-    runs: dict[str, list[tuple[Run, Run]]] = {way: [] for way in options.ways}
+    runs: dict[str, list[list[Run]]] = {way: [] for way in options.ways}
+    counts = [options.points] if options.no_cpu else [1, options.points]
     with tempfile.TemporaryDirectory() as name:
         compile_solvers(folder := Path(name), options.ways)
         for way in options.ways * options.repeats:
-            runs[way].append((run(way, options, 1, folder), run(way, options, options.points, folder)))
+            runs[way].append([run(way, options, points, folder) for points in counts])
 
-    first = runs[options.ways[0]][0]
+    first, titles = runs[options.ways[0]][0], ["build, s", "gradient, s", "largest process, MiB"]
+    titles += [] if options.no_cpu else ["a job of one point, CPU s", "gradient, CPU s"]
     print(f"{first[0].answer.terms:,} terms at P = {options.n}. Cells are medians, with their ranges.\n")
-    print("| | build, s | gradient, s | a job of one point, CPU s | gradient, CPU s | largest process, MiB |")
-    print("| --- | --: | --: | --: | --: | --: |")
-    for way, pairs in runs.items():
+    print(f"| | {' | '.join(titles)} |\n| --- |{' --: |' * len(titles)}")
+    for way, repeats in runs.items():
         columns = [
-            [long.answer.build_seconds for _, long in pairs],
-            [long.answer.gradient_seconds for _, long in pairs],
-            [short.cpu_seconds for short, _ in pairs],
-            [(long.cpu_seconds - short.cpu_seconds) / (options.points - 1) for short, long in pairs],
-            [long.peak_mib for _, long in pairs],
+            [jobs[-1].answer.build_seconds for jobs in repeats],
+            [jobs[-1].answer.gradient_seconds for jobs in repeats],
+            [jobs[-1].peak_mib for jobs in repeats],
+            [jobs[0].cpu_seconds for jobs in repeats],
+            [(jobs[-1].cpu_seconds - jobs[0].cpu_seconds) / (options.points - 1) for jobs in repeats],
         ]
-        print(f"| {way} | {' | '.join(map(spread, columns))} |")
-    if wrong := [way for way, pairs in runs.items() if not all(all(map(agree, pair, first)) for pair in pairs)]:
+        print(f"| {way} | {' | '.join(map(spread, columns[: len(titles)]))} |")
+    if wrong := [way for way, repeats in runs.items() if not all(all(map(agree, jobs, first)) for jobs in repeats)]:
         sys.exit(f"these differ from the first run: {wrong}")
 
 

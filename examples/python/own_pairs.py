@@ -26,12 +26,13 @@ Keys = NDArray[np.uint64]
 
 
 def point(number: int) -> NDArray[np.float64]:
-    return np.tile([COUPLING, FIELD], KICKS) + 0.01 * number
+    return np.tile([COUPLING + 0.01 * number, FIELD + 0.01 * number], KICKS)
 
 
 def gains(gate: Keys, keys: Keys) -> NDArray[np.bool_]:
     """Whether each term gains its partner's value times the sine, or loses that. It holds for X and ZZ gates."""
-    return np.equal(keys[:, 0] & keys[:, 1] & (gate[0] | gate[1]) != 0, gate[0] != 0)
+    has_y: NDArray[np.bool_] = keys[:, 0] & keys[:, 1] & (gate[0] | gate[1]) != 0
+    return has_y if gate[0] else ~has_y
 
 
 def circuit() -> hashferry.Circuit:
