@@ -157,7 +157,7 @@ static void bad_regions_and_sizes_are_refused(void) {
     REFUSED(hf_safe_point(world, &(hf_region){NULL, values, 8, HF_REWRITTEN}, 1, NULL, NULL), "`name` is NULL");
     REFUSED(hf_safe_point(world, &(hf_region){"\xff", values, 8, HF_REWRITTEN}, 1, NULL, NULL), "not UTF-8");
     REFUSED(hf_commit(world, &(hf_region){"a", NULL, 8, HF_APPENDED}, 1, NULL, NULL), "`data` is NULL");
-    REFUSED(hf_commit(world, &(hf_region){"a", values, 8, 4}, 1, NULL, NULL), "4 is not an hf_change");
+    REFUSED(hf_commit(world, &(hf_region){"a", values, 8, 99}, 1, NULL, NULL), "99 is not an hf_change");
     REFUSED(hf_restore(world, "a", UINT64_MAX, values, 8), "only 0 bytes");
     REFUSED(hf_declare(world, &(hf_sizes){.traffic = 4}, NULL), "4 is not an hf_traffic");
     FAILS(hf_reserve(world, UINT64_MAX), HF_ERROR_BUDGET, "out of budget");
