@@ -10,7 +10,7 @@ from support import ROOT, run_ranks
 SOLVER = re.compile(r"```python\n(# (\w+\.py)\n[^`]* prints (.*))\n```")
 
 
-@pytest.mark.parametrize("page", ["tutorial", "state", "rounds", "tape", "shelf", "propagator"])
+@pytest.mark.parametrize("page", ["tutorial", "state", "rounds", "tape", "pairing", "shelf", "propagator"])
 def test_a_pages_solvers_print_what_it_says(page: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     text = (ROOT / f"docs/{page}.md").read_text(encoding="utf-8")
     solvers = SOLVER.findall(text)
