@@ -209,6 +209,10 @@ impl Afresh {
         self.results.recall(world, digest)
     }
 
+    pub fn charged_note_bytes(&self) -> u64 {
+        self.notes.charged_bytes()
+    }
+
     pub fn results_bytes(&self) -> u64 {
         self.results.charged_bytes()
     }

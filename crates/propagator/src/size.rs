@@ -232,7 +232,7 @@ impl<A: Algebra> Propagator<A> {
             own.without_disk_bytes,
             evaluation.without_disk_bytes + world.budget().withheld_bytes(),
         ]
-        .map(|bytes| bytes.saturating_sub(self.state.log.charged_bytes()));
+        .map(|bytes| bytes.saturating_sub(self.state.log.charged_bytes() + self.state.history_bytes));
         // A disk holds two commits. Two cuts within an evaluation share the plan, beside which they hold most of what
         // is in use. The first may have gone into the plan's files, which are copied only once they are half garbage. Cuts
         // within a propagation afresh are the largest since the build.

@@ -85,6 +85,8 @@ pub struct State {
     pub resizes: Resizes,
     /// This attempt goes on from a commit, at this P or at another, and so has not seen all of the work.
     pub has_earlier_start: bool,
+    /// What the notes and the sizes of other builds took when it began. No count of a new job has those.
+    pub history_bytes: u64,
     pub findings: Findings,
     pub growth: Growth,
     pub estimating: Option<Estimating>,
@@ -183,6 +185,7 @@ impl State {
             phase: Phase::Unbuilt,
             resizes: Resizes::default(),
             has_earlier_start,
+            history_bytes: 0,
             findings: Findings::default(),
             growth: Growth::restore(world)?,
             estimating: None,
@@ -196,6 +199,7 @@ impl State {
             has_doubtful_slopes,
             budget: world.budget().clone(),
         };
+        state.history_bytes = state.summaries.charged_bytes() + state.afresh.charged_note_bytes();
         match (saved, build) {
             (Some(saved), Some(build)) => state.take_over_build(world, circuit, saved, build)?,
             (Some(saved), _) if is_readable && world.saved().has(LAYOUT_REGION)? => {

@@ -36,6 +36,10 @@ impl Summaries {
         }
     }
 
+    pub fn charged_bytes(&self) -> u64 {
+        self.summaries.own.charged_bytes() + self.sizes.own.charged_bytes()
+    }
+
     pub fn push(&mut self, build: u64, summary: Summary) -> Result<()> {
         self.summaries.extend(&[[build, summary.terms, summary.pairs, summary.seconds.to_bits()]])
     }

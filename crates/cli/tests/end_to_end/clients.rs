@@ -90,6 +90,19 @@ fn clients_share_passes_and_get_the_replies_of_points() {
 }
 
 #[test]
+fn a_resize_after_a_client_has_built_fits_the_budget_of_plan() {
+    let served = Served::start(json!({"parameters": vec![0.6; 30_000], "evaluate_at": []}), "");
+    let built = reply(&mut served.client().0, &json!({"build": vec![0.3; 30_000]}).to_string());
+    let (scratch, port) = served.stop();
+    let need_bytes = &scratch.json("plan job.json -n 2")["peak_rss_bytes"];
+    let place = format!("--dir state --port {port} --secret-file secret");
+    let job = scratch.start(&format!("solve job.json -n 2 --serve {place} --resize --memory {need_bytes}"));
+    let resized = Served { job, scratch, port };
+    assert_eq!(resized.client().1["terms"], built["terms"]);
+    resized.stop();
+}
+
+#[test]
 fn a_client_that_never_reads_or_is_suspended_holds_up_nobody() {
     let served = Served::start(json!({"parameters": vec![0.6; 3000], "evaluate_at": []}), "");
     let point = json!(vec![0.1; 3000]).to_string();

@@ -35,6 +35,10 @@ impl Notes {
         self.bytes.len() == 0 && self.earlier_circuit.is_none()
     }
 
+    pub fn charged_bytes(&self) -> u64 {
+        self.bytes.own.charged_bytes()
+    }
+
     pub fn save<'a>(&'a self, save: &mut Save<'a>) {
         save.value(EARLIER_CIRCUIT, &self.earlier_circuit).append(BYTES, &self.bytes.own);
     }

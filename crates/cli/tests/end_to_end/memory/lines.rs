@@ -361,8 +361,7 @@ fn a_step_that_did_not_fit_is_still_called_so_after_the_file_has_repeated_its_st
 }
 
 #[test]
-#[should_panic = "does not fit"]
-fn known_issue_a_resize_after_a_build_line_fits_the_budget_of_plan() {
+fn a_resize_after_a_build_line_fits_the_budget_of_plan() {
     let at = |angle: f64| [vec![angle, 0.5], vec![0.0; 2000]].concat();
     let scratch = ring(json!({"parameters": at(0.3)}));
     serve(&scratch, "--dir state", &[json!({"build": at(0.2)})]);
