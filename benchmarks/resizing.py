@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
 """Stops a `pauli` job within its build, has more processes go on with it, and holds that against a new job on as many.
 
-Each repeat prints a line of JSON. `cost` is the processor time from the resize's launch until the build goes on, over that of the
-stopped launch. `peak` and `evaluation` are ratios to the new job. It exits with 1 if the counts or the answers differ.
+Each repeat prints a line of JSON. `cost` is the processor time from the resize's launch until the build goes on, over
+that of the stopped launch. `peak` and `evaluation` are ratios to the new job. It exits with 1 if the counts or the
+answers differ.
 """
 
 from __future__ import annotations

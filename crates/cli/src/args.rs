@@ -278,7 +278,7 @@ pub struct CommitOptions {
     /// Let a bare majority resume, or half beside empty hosts, on your word that no folder here is out of date
     #[arg(long, requires = "dir")]
     pub take_over: bool,
-    /// Carry on from a folder that was committed at another P
+    /// Carry on from a folder that was committed at another P; a larger P keeps a half-done build
     #[arg(long, requires = "dir")]
     pub resize: bool,
     /// DIR is one folder that every machine sees and that outlives them, so make no second copies

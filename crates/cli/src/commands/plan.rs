@@ -89,6 +89,9 @@ fn table(fit: &Fit, setting: &Setting, processes: u32, machines: u32, evaluation
         table.row("stages lie", where_stages_lie(fit, setting));
     }
     table.row("smallest P for it", fit.smallest_processes_text(""));
+    if let Some(text) = fit.on_growing() {
+        table.row("a larger P", text);
+    }
     table.row("disk", format_args!("{bound}{} a host", ByteSize(fit.disk_bytes)));
     if let Some(bytes) = fit.disk_bytes_after_a_loss.filter(|bytes| *bytes > fit.disk_bytes) {
         table.row("  if one is lost", format_args!("{bound}{}", ByteSize(bytes)));

@@ -167,12 +167,19 @@ impl Fit {
         }
     }
 
+    /// What a larger P does for a job that must be built to learn its size.
+    pub fn on_growing(&self) -> Option<&'static str> {
+        (self.certainty != Certainty::Formula)
+            .then_some("keeps the work of a half-done build, given --resize and its --dir")
+    }
+
     fn memory_shortage(&self, setting: &Setting, need: &str, remedies: &str) -> String {
         let (processes, budget, origin) = (setting.processes, ByteSize(self.budget_bytes), setting.budget_origin());
+        let growing = self.on_growing().map(|text| format!("\n  a larger P {text}")).unwrap_or_default();
         format!(
             "the job does not fit in memory at -n {processes}\n  \
              the worst process needs: {need}\n  \
-             its budget: {budget} ({origin})\n  {remedies}"
+             its budget: {budget} ({origin})\n  {remedies}{growing}"
         )
     }
 

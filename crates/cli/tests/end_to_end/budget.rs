@@ -47,7 +47,7 @@ fn a_pauli_job_that_cannot_fit_commits_nothing() {
     let scratch = Scratch::new();
     scratch.write("job.json", scratch.run("example ising-10m").stdout);
     let refused = scratch.run("solve job.json -n 2 --memory 8MiB --dir state --json");
-    let refused = refused.expect(3, &["its budget: 8.0 MiB", "smallest P"]);
+    let refused = refused.expect(3, &["its budget: 8.0 MiB", "smallest P", "a larger P keeps the work"]);
     assert!(refused.stdout.is_empty() && !refused.stderr.contains("committed round"), "{refused:?}");
 }
 

@@ -167,6 +167,19 @@ fn a_large_build_goes_on_in_the_memory_of_a_new_job() {
     }
 }
 
+#[test]
+fn a_build_that_has_outgrown_its_budget_goes_on_with_more_processes_as_the_refusal_says() {
+    let scratch = Scratch::new();
+    scratch.write("job.json", scratch.run("example ising-1m").stdout);
+    let plan = scratch.run("plan job.json -n 6").expect(0, &[]).stdout;
+    assert!(plan.contains("keeps the work of a half-done build"), "{plan}");
+    let need_bytes = &scratch.json("plan job.json -n 6 --commit-every 4")["peak_rss_bytes"];
+    let launch = format!("solve job.json --dir state --json --commit-every 4 --memory {need_bytes}");
+    scratch.run(&format!("{launch} -n 2")).expect(3, &["a larger P keeps the work", "--resize"]);
+    let resized = scratch.run(&format!("{launch} -n 6 --resize")).expect(0, &[GOES_ON]);
+    assert_like_a_new_job(&resized.json(), &scratch.json("solve job.json -n 6"));
+}
+
 /// On so many, no rank has the directories of all.
 #[test]
 fn a_stopped_build_goes_on_with_over_64_processes() {
