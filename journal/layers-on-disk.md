@@ -1,62 +1,72 @@
 # Retained layers on the disk
 
-**This is a design on paper. None of it is built.**
-
 ## The problem
 
-A rank's layers lie back to back in one buffer, the `Arena`, which is charged in full. A job whose layers outgrow the budget stops with status 3, though it reads them in sweeps, and though each commit has
-written the same bytes to the disk already.
+A rank's layers lay back to back in one buffer, which was charged in full. A job whose layers outgrew the budget stopped with status 3, though it reads them in sweeps, and though each commit had
+written the same bytes to the disk already. A lab's trial met that with 10 MiB.
 
-The aim is that layers of four times the budget replay with the same bits. That should take at most twice the time, or 1.2 times what the disk needs, under a cgroup that counts the page cache.
+The aim was that layers of four times the budget replay with the same bits, in at most twice the time, under a cgroup that counts the page cache.
 
 ## The design
 
-The arena's bytes become a `Shelf` with `Shelving::Lasting`. No call changes in any language. The propagator's routes already lie on a shelf, and `prepare_replay_of` already takes a record's bytes from its caller.
+The records now lie on a [shelf](shelf.md), like a propagator's plan. No call has changed in any language. `hashferry-rounds` makes and replays records, and the core's `Arena` keeps them.
 
-| part | today | then |
-| --- | --- | --- |
-| place | `rounds/src/layer/arena.rs` | the core, above `shelf`. `rounds` keeps `Handles` and the format of a record, and is handed bytes |
-| a string | | whole records with their framing, sealed from 32 KiB on. A larger record is a string by itself |
-| finding a layer | a mark for every few records | the first handle of each string, and marks for the string at hand |
-| the newest layers | | are read from the shelf's tail, as [a solver's shelf](a-shelf-for-solvers.md) does. A build replays each layer just after it retains it |
-| a commit | `Arena::image`, `saved`, `mark_saved` and a stream of its own | `Shelf::save`. Those go |
-| a resume | reads all layers | reads the index |
+- **A string is up to 64 records or 16 KiB,** and stays at hand with a mark for each record. So a light layer pays for a fetch and a checksum once in 64.
+- **A full string is sealed only at the next append,** so a build that replays its newest layer reads no volume.
+- **The direction of reading ahead follows the handles,** and not the replay's `Direction`: a solver with pairs replays both ways in both sweeps. A solver's own shelf shares that code.
+- **The stream has the bytes that it always had,** and no index. A resume reads it once to find the strings, as it did before, and the shelf takes the stream over as it lies. So old folders need no migration.
+  An image now names that stream and its first useful byte, which makes format 7.
+- **Cuts hold the open string too.** Sealing it at each cut would have made the index, and so the reported routing bytes, depend on where commits fall.
 
-**The string at hand stays.** Its checksum is tested when a sweep comes to it, and not for each layer. So a light layer costs what it costs today. `finish` looks its record up again, and finds it there. A suspended replay
-or an `OpenLayer` has unpacked what it needs, or must hold the volume: check each of the five callers of `record` and `records`.
-
-**Reading ahead** follows the handles, and not the replay's `Direction`: a solver with pairs replays `Both` ways in both sweeps. If the last string was a later one, the sweep goes backward. `ShelfReader` orders a run from its
-first volume on, so it needs a descending run. A solver's shelf gets by with half a window. A volume that leaves is chosen by a fixed scatter, and not by age, so a quarter of the layers stays through every sweep.
-
-**Appending must keep the reader.** Today `seal` needs the index to itself, so a reader is made anew after each append. For a build that also replays old layers, put the index under the stock's lock.
-
-**Dropping:**
+### Dropping
 
 | layers | how |
 | --- | --- |
-| the last | `truncate`. Copy the live part of a cut string back to the tail |
-| the first | a new `Shelf::forget_before`, which frees whole volumes. An `Edit` can already keep a range that starts past 0 |
-| in the middle, as a freed tape's | leave their bytes. Once half are dead, copy the live ones to a new shelf |
+| the last | The shelf is truncated, and what is left of the cut string is open again. |
+| the first | Their volumes leave memory at once. The stream keeps them until they outweigh the rest, which then moves to a new shelf. |
+| in the middle, as a freed tape's | They stay until they take 1/32 of the rest, which then moves likewise. |
 
-**Journals** need nothing. They start from the last image, and the store leaves a stream as that had it until another cut edits it. The test of a solver's shelf resumes in just that way.
+The design on paper shortened the stream from its start, as a cut's edit can. But a deposit cannot, and a stream with deposits cannot be edited so. **So a sliding window of layers now writes up to twice its bytes, and takes up to twice the disk.**
+Where a volume is forgotten before the stream has it, the stream gets zeros. The other way was an offset between the shelf and its stream, through the shortcut, the plots and the mending of a lost copy.
 
-**The budget.** Layers then borrow their room, and are charged only the tail, the largest string and the index. `declare`, `plan` and the refusals must count them with `ShelfNeed`, as they count a plan. `stats` must keep its sums as layers
-are retained, since it reads all of them today.
+### What I had not foreseen
 
-**Old folders** have the same bytes in the stream of layers. Read it once, in pieces, to make the index, and adopt it as the shelf's stream. Nothing is rewritten. A resize reads old ranks' layers by `OldLayers`, which needs the new stream's name.
+- **A job with no disk must not get larger.** A sealed volume is a copy of the tail, and a reader charges for the largest. With three layers of 4 MiB that would have been 20 MiB for 12. So with no disk a swollen tail becomes the volume with no copy, and the reader charges nothing.
+- **Closing the queue of direct reads takes tens of milliseconds,** and each sealed string ends a reader. So a sweep opens one only after 16 MiB.
+- **Readers know volumes by number.** Removing the forgotten ones from the list would have had the window hand over the wrong volume. They keep their places.
+- **A drop can fail now,** since it may read the disk, and its calls return nothing. The arena keeps the error for its next use, or for the next cut.
 
-## What to expect
+## Measured
 
-This is an estimate. At 2.6 million terms and P = 4, a trial's layers took 13 MiB a rank, and a gradient reads them twice. With three quarters on a disk of 1 GB/s, four ranks wait at most 0.08 s, beside 0.5 s of work. A sweep that only adds is bound by the disk, which gave a solver's shelf 0.5 to 2 GB/s.
-Measure `uniform-90m` and `own_arrays` with `benchmarks/least_memory.py --at`, and light layers in memory before and after.
+`benchmarks/layers_on_disk.py` on 16 cores of a quiet EPYC, without link-time optimisation, three runs in turn. The cgroup counts the page cache. The disk reads 2.2 GB/s, and its host may cache it.
+
+| P = 16 | layers a rank, MiB | peak, MiB | build, s | an evaluation, s |
+| --- | --: | --: | --- | --- |
+| 9 million terms and 900 million entries, in memory | 169 | 181 | 6.0, 5.6, 5.6 | 3.07, 2.86, 2.14 |
+| with a budget of a quarter of that | 169 | 34 | 6.0, 5.9, 5.6 | 3.34, 3.64, 3.50 |
+| `uniform-90m`, in memory | 190 | 296 | 8.1, 7.6, 6.4 | 3.21, 3.30, 2.44 |
+| at the least budget | 190 | 110 | 8.4, 8.0, 7.1 | 4.20, 4.24, 4.64 |
+
+That is 1.1 to 1.9 times as long, with the same bits. An evaluation reads about 5 GB, which takes this disk 2.3 s.
+
+Jobs that fit were timed in turn with the commit before, three times each. No difference passed the spread, which is about a tenth.
+
+| an evaluation, s | before | after | peak before and after, MiB |
+| --- | --- | --- | --- |
+| the first job above | 2.98, 2.99, 2.72 | 2.84, 3.00, 2.90 | 180.1, 181.5 |
+| `zipf`, 9 million terms | 0.25, 0.23, 0.22 | 0.21, 0.25, 0.20 | 30.1, 30.0 |
+| `xor`, 9 million terms | 0.21, 0.17, 0.18 | 0.17, 0.22, 0.18 | 21.0, 21.6 |
+| 20,000 layers of 32 entries, P = 4 | 0.09, 0.13, 0.08 | 0.11, 0.10, 0.09 | 3.1, 3.2 |
 
 ## Rejected
 
 | option | why |
 | --- | --- |
 | Map a file, and let the kernel page | The budget could not see or bound it, the kernel reads ahead only forward, and a damaged page is a signal. |
-| Leave the arena, and evict what a commit has stored | It frees nothing before a commit or under `--no-commit`, and it is a second shelf. |
+| Leave the buffer, and evict what a commit has stored | It frees nothing before a commit or under `--no-commit`, and it is a second shelf. |
 | A string for each layer | A light layer has under 100 bytes, and would pay 12 more and a checksum at each replay. |
 | Keep the layers last used | A sweep longer than the memory then misses every time in one direction. |
-| Have the solver say which layer is next | Handles already say it for sweeps. Add a hint only for a solver that needs one. |
-| Leave it to `pack_layer` and a solver's shelf | That works in Rust today, but a default that stops at status 3 is the fault. |
+| Have the solver say which layer is next | Handles already say it for sweeps. |
+| Leave it to `pack_layer` and a solver's shelf | That worked in Rust, but a default that stops at status 3 is the fault. |
+| Write each volume to the disk as it fills, as a plan's are | Layers that are dropped before the next commit would be written for nothing. |
+| Store the index, so that a resume reads nothing | Not built. It would spare a resume one sweep. |

@@ -287,7 +287,10 @@ impl Admission {
     pub(crate) fn declare(&self, sizes: &Sizes) -> Result<Prediction> {
         self.is_addressed.store(true, Relaxed);
         let sizes = Sizes { fixed_bytes: sizes.fixed_bytes.saturating_add(self.extra_floor_bytes()), ..sizes.clone() };
-        let predict = |processes| self.as_launched(sizes.predict(processes));
+        // Layers count in full if they fit.
+        let shelves =
+            self.has_shelf_disk() && self.as_launched(sizes.predict(self.size)).peak_bytes() > self.room_bytes();
+        let predict = |processes| self.as_launched(sizes.predict_with_disk(processes, shelves));
         let (prediction, limit_bytes) = (predict(self.size), self.budget.limit_bytes());
         if prediction.peak_bytes() > limit_bytes {
             let enough_bytes = |processes| predict(processes).peak_bytes().saturating_add(PROCESS_SPREAD_BYTES);
@@ -302,7 +305,7 @@ impl Admission {
                 enough_bytes(self.size)
             )));
         }
-        let typical = self.as_launched(sizes.without_skew().predict(self.size));
+        let typical = self.as_launched(sizes.without_skew().predict_with_disk(self.size, shelves));
         if let Some(share_bytes) = self.share_bytes.filter(|&bytes| typical.peak_bytes() > bytes) {
             return Err(Error::Budget(format!(
                 "each process needs {typical}, and its machine has free memory for {} each, whatever --memory says; \

@@ -43,11 +43,6 @@ pub const PART_BYTES: usize = 16 << 10;
 /// broadcasting them makes several copies.
 pub const REQUEST_ROOM_PARTS: u64 = 8;
 
-/// A shelf's strings move in volumes of one part in so many of the shelf, within these bounds. Its writer holds one, and so
-/// does each reader. Smaller ones would waste over a sixteenth in their last pages, and larger ones leave the cache.
-pub const SHELF_PER_VOLUME: u64 = 64;
-pub const VOLUME_BYTES: std::ops::RangeInclusive<u64> = 32 << 10..=512 << 10;
-
 /// What a shelf may have on its way to the disk or from it: one part in so many of the rank's room, which a machine keeps
 /// back for its kernel, and no more than a disk needs to stay busy.
 pub const ROOM_PER_SHELF_WINDOW: u64 = 64;
@@ -56,8 +51,14 @@ pub const SHELF_WINDOW_BYTES: u64 = 16 << 20;
 /// From this size on, a plan's window is the rank's own memory. A smaller rank reads too little to pay for a queue in the kernel.
 pub const DIRECT_WINDOW_BYTES: u64 = 512 << 10;
 
+/// The kernel takes tens of milliseconds to close that queue. So a reader that the next append ends opens one only after this.
+pub const WINDOWED_SWEEP_BYTES: u64 = 16 << 20;
+
 /// A stream of this length writes to the store's files by itself. A shorter one's volumes fit in the socket.
 pub const PLOTTED_STREAM_BYTES: u64 = 1 << 20;
 
 /// It asks for room for one part in so many of its length at a time. What it leaves of the last is a hole in the file.
 pub const STREAM_PER_PLOT: u64 = 16;
+
+/// Layers that were dropped from the middle stay until they take one byte for so many of the others.
+pub const LIVE_PER_DROPPED_LAYER_BYTES: u64 = 32;

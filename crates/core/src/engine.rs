@@ -234,7 +234,7 @@ pub fn retain_with_notes(
     targets: Ends<'_>,
     notes: Notes<'_>,
 ) -> Result<Layer> {
-    world.layers.retain(&mut world.rounds, route, sources, targets, notes)
+    world.layers.retain(&mut world.rounds, route, [sources, targets], notes)
 }
 
 /// Unpacks a layer and its notes, to replay it with `width` values for each entry. All ranks must call it.

@@ -11,6 +11,7 @@ mod commit;
 mod drafts;
 pub mod engine;
 mod join;
+mod layers;
 pub mod local;
 mod printing;
 mod serving;

@@ -5,7 +5,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 /// From the bottom up. The modules of one layer may use each other.
-const LAYERS: [&[&str]; 11] = [
+const LAYERS: [&[&str]; 12] = [
     &["bounds", "error", "hops", "limits", "owner", "printing", "signals", "vector"],
     &["memory"],
     &["table"],
@@ -14,6 +14,7 @@ const LAYERS: [&[&str]; 11] = [
     &["layer"],
     &["agent"],
     &["shelf"],
+    &["layers"],
     &["admission"],
     &["commit"],
     // A step is handed the world, so state stands beside that.

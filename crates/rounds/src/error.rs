@@ -55,6 +55,21 @@ pub enum Error {
     Io(#[from] io::Error),
 }
 
+impl Error {
+    /// One that ends the job in the same way, for a failure that is reported more than once.
+    #[doc(hidden)]
+    pub fn again(&self) -> Self {
+        let kind = match self {
+            Self::Aborted(_) => Self::Aborted,
+            Self::Budget(_) => Self::Budget,
+            Self::Storage(_) => Self::Storage,
+            Self::Damaged(_) => Self::Damaged,
+            _ => Self::Malformed,
+        };
+        kind(self.to_string())
+    }
+}
+
 impl From<rustix::io::Errno> for Error {
     fn from(errno: rustix::io::Errno) -> Self {
         Self::Io(errno.into())

@@ -27,6 +27,10 @@ pub trait Rank {
     fn as_rounds(&self) -> &round::Rounds;
 
     #[doc(hidden)]
-    fn as_parts(&mut self) -> (&mut round::Rounds, &mut layer::Layers);
+    fn as_parts(&mut self) -> (&mut round::Rounds, &mut layer::Replays);
+
+    /// With its record of a retained layer.
+    #[doc(hidden)]
+    fn as_parts_at(&mut self, layer: Layer) -> Result<(&mut round::Rounds, &mut layer::Replays, &[u8])>;
 }
 pub use memory::Element;

@@ -92,9 +92,6 @@ pub const CACHED_BYTES: usize = 256 << 10;
 /// How far ahead of its cursor a lane is fetched. A hop has more lanes than the hardware follows.
 pub const LANE_AHEAD_BYTES: usize = 192;
 
-/// One stored layer in this many is indexed, so the index costs a byte a layer.
-pub const INDEX_STRIDE: usize = 16;
-
 /// The copies of a rank's frame in a spread that its router holds if the rank has no boxes. Otherwise it holds none.
 pub const ROUTER_COPIES: usize = 2;
 
@@ -179,3 +176,15 @@ pub const UNCHARGED_BYTES: u64 = 768 << 10;
 /// Of the room that a rank has never needed, shelves leave one part in so many. If they took it all, then under a fixed
 /// budget the peak would stay the same when P doubles.
 pub const UNLENT_PARTS: u64 = 4;
+
+/// A shelf's strings move in volumes of this size, if it has so many bytes. Its writer holds one, and so does each reader.
+/// Smaller ones would waste over a sixteenth in their last pages, and larger ones leave the cache.
+pub fn volume_bytes(shelf_bytes: u64) -> u64 {
+    (shelf_bytes / 64).clamp(32 << 10, 512 << 10)
+}
+
+/// Retained layers share a string of their shelf until it has so many records. Its entries in the indices take 20 bytes.
+pub const LAYER_STRING_RECORDS: usize = 64;
+
+/// Or so many bytes. A replay that comes to it out of order reads all of it.
+pub const LAYER_STRING_BYTES: usize = 16 << 10;

@@ -6,8 +6,8 @@ use crate::{Count, Job, pauli, synthetic};
 
 /// Predicts one job's need. It does not hold the job.
 pub enum Sizer {
-    /// The job's fields give its size.
-    Formula(Box<dyn Fn(u32) -> Prediction>),
+    /// The job's fields give its size, by P and by whether its layers may go to a disk.
+    Formula(Box<dyn Fn(u32, bool) -> Prediction>),
     /// Only a build does.
     Pauli(pauli::Sizer),
 }
@@ -18,7 +18,7 @@ impl Sizer {
         match job {
             Job::Synthetic(job) => Self::Formula(Box::new(synthetic::plan(job))),
             Job::Pauli(job) => match pauli::Sizer::formula(job) {
-                Some(need) => Self::Formula(Box::new(need)),
+                Some(need) => Self::Formula(Box::new(move |processes, _| need(processes))),
                 None => Self::Pauli(pauli::Sizer::new(job)),
             },
         }
@@ -30,9 +30,9 @@ impl Sizer {
     }
 
     /// The need of the worst of so many processes. For a job that wants a count and has none, it is a lower bound.
-    pub fn need(&self, count: Option<&Count>, processes: u32) -> Prediction {
+    pub fn need(&self, count: Option<&Count>, processes: u32, shelves_layers: bool) -> Prediction {
         match self {
-            Self::Formula(need) => need(processes),
+            Self::Formula(need) => need(processes, shelves_layers),
             Self::Pauli(sizer) => sizer.need(count.unwrap_or(&Count::default()), processes),
         }
     }

@@ -90,6 +90,10 @@ fn solve(world: &mut World, job: Job, fault: &str) -> Result<()> {
             // Counts and offsets for both sides, as an all-to-all takes them.
             dense_tables.extend_by(world.size() as usize)?.fill([1u64; 4]);
         }
+        if fault == "understate" {
+            // As much again as the layer takes. Unlike that, it cannot go to the disk.
+            dense_tables.extend_by((job.sends / u64::from(world.size()) / 8) as usize)?.fill([1u64; 4]);
+        }
         if built == job.layers / 10 {
             world.commit(|save| _ = save.value("built", &built))?;
         }

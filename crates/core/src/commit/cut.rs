@@ -10,7 +10,7 @@ use super::image::{Counters, WorldImage};
 use super::mend::{self, OwnStreams};
 use super::safe_point::SafePoint;
 use super::save::{Producer, Region};
-use super::{Commits, LAYERS_STREAM, PEAK_STREAM, RESULT_STREAM, Save, WORLD_STREAM};
+use super::{Commits, PEAK_STREAM, RESULT_STREAM, Save, WORLD_STREAM};
 use crate::Result;
 use crate::agent::Writer;
 use crate::bounds::{CHECKED_PER_WRITTEN, UNSETTLING_IMAGE_BYTES};
@@ -23,7 +23,7 @@ impl SafePoint<'_> {
         let (result, peak) = (self.commits.take_unsaved_result(), self.commits.peak()?);
         let (regions, mut changes) = self.commits.compare(&save, self.occasion);
         let shelved_bytes = save.unsaved_shelved_bytes();
-        let (handles, kept_layers, new_layers) = self.layers.arena.image(save.omits_layers);
+        let (handles, layers) = self.layers.arena.describe(save.omits_layers);
         let counters = Counters {
             round: self.rounds.round,
             radix: self.rounds.radix,
@@ -36,27 +36,25 @@ impl SafePoint<'_> {
             incomplete_layers: self.layers.incomplete.to_save(),
             routing: Routing::Current,
             keyed_lines: std::mem::take(&mut self.commits.keyed_lines),
+            layers,
         };
         let world = image.encode();
         (self.commits.regions, self.commits.keyed_lines) = (image.regions, image.keyed_lines);
-        changes.extend([(WORLD_STREAM, vec![(0..0, &world[..])]), (LAYERS_STREAM, vec![(kept_layers, new_layers)])]);
+        changes.push((WORLD_STREAM, vec![(0..0, &world[..])]));
         changes.push((RESULT_STREAM, vec![self.commits.result_piece(result.as_deref())]));
         changes.push((PEAK_STREAM, vec![(0..0, peak.as_bytes())]));
         changes.extend(self.commits.recap_bytes.map(|bytes| (RECAP_STREAM, vec![(0..bytes, &[][..])])));
-        // The journal is among these.
-        let is_unnamed = |stream: &&String| {
-            changes.iter().all(|change| change.0 != *stream)
-                && !self.commits.depot.as_ref().is_some_and(|depot| depot.is_in_use(stream))
+        let omitted = if save.omits_layers { self.layers.arena.shelf()?.leave_disk() } else { None };
+        let is_in_use = |stream: &String| {
+            Some(stream) != omitted.as_ref() && self.commits.depot.as_ref().is_some_and(|depot| depot.is_in_use(stream))
         };
+        // The journal is among these.
+        let is_unnamed = |stream: &&String| changes.iter().all(|change| change.0 != *stream) && !is_in_use(stream);
         let dropped: Vec<String> =
             self.commits.streams.0.iter().map(|(stream, _)| stream).filter(is_unnamed).cloned().collect();
         changes.extend(dropped.iter().map(|stream| (stream.as_str(), vec![(0..0, &[][..])])));
 
-        let own = [
-            (WORLD_STREAM, &world[..]),
-            (LAYERS_STREAM, self.layers.arena.whole_image()),
-            (PEAK_STREAM, peak.as_bytes()),
-        ];
+        let own = [(WORLD_STREAM, &world[..]), (PEAK_STREAM, peak.as_bytes())];
         self.commits.send(self.rounds.round, &changes, &save, &own, is_awaited)?;
         self.commits.image_time = Instant::now();
         let written_bytes: usize = changes.iter().flat_map(|change| &change.1).map(|piece| piece.1.len()).sum();
@@ -66,7 +64,6 @@ impl SafePoint<'_> {
         if written_bytes as u64 >= UNSETTLING_IMAGE_BYTES {
             self.rounds.links.return_to_own_core();
         }
-        self.layers.arena.mark_saved(save.omits_layers);
         // A journal may replay layers, so it cannot follow an image that lacks them. In a trial it would be counted,
         // and only an image says whether it is provisional.
         if save.omits_layers || self.admission.is_on_trial() || is_provisional {
@@ -109,9 +106,9 @@ impl Commits {
         }
         // Even an edit that changes nothing is needed, to take in the deposits.
         let mut shelves: Vec<_> = save.shelves.iter().filter_map(|shelf| Some((shelf.unsaved()?, shelf))).collect();
-        shelves.retain(|(edit, shelf)| shelf.bytes() > 0 || self.streams.length(&edit.stream) > 0);
+        shelves.retain(|(edit, shelf)| shelf.saved_bytes() > 0 || self.streams.length(&edit.stream) > 0);
         for (edit, shelf) in &shelves {
-            self.streams.set(&edit.stream, Some(shelf.bytes()).filter(|&bytes| bytes > 0));
+            self.streams.set(&edit.stream, Some(shelf.saved_bytes()).filter(|&bytes| bytes > 0));
             edits.push(edit.clone());
             shelf.mark_saved();
         }

@@ -9,7 +9,6 @@ use super::save::Region;
 use super::{Commits, Save, blocks};
 use crate::Result;
 use crate::bounds::{CHECKED_PER_WRITTEN, FORECAST_INTERVAL, RUN_PER_FORECAST};
-use crate::layer::Arena;
 use crate::round::Rounds;
 
 /// When the next forecast is due, for ordinary safe points and for cheap ones.
@@ -37,7 +36,7 @@ impl Commits {
     }
 
     /// `began` is when the solver was asked for its regions, which may take it long. Returns the bytes.
-    pub(super) fn forecast(&mut self, save: &Save<'_>, arena: &Arena, occasion: Occasion, began: Instant) -> u64 {
+    pub(super) fn forecast(&mut self, save: &Save<'_>, occasion: Occasion, began: Instant) -> u64 {
         let cut_bytes = |(stream, region): &(String, Region<'_>)| {
             if let Region::Streamed(len, _) = region {
                 return *len;
@@ -56,9 +55,8 @@ impl Commits {
             blocks::guess_changed_bytes(old_checksums, old_len.saturating_sub(start), bytes)
                 + bytes.len() / CHECKED_PER_WRITTEN
         };
-        let new_layer_bytes = if save.omits_layers { 0 } else { arena.unsaved_bytes() };
         let shelved_bytes = save.unsaved_shelved_bytes();
-        let bytes = new_layer_bytes + shelved_bytes as usize + save.regions.iter().map(cut_bytes).sum::<usize>();
+        let bytes = shelved_bytes as usize + save.regions.iter().map(cut_bytes).sum::<usize>();
         self.agent.iter().for_each(|agent| agent.post.show_cut_bytes(occasion == Occasion::Cheap, bytes as u64));
         let now = Instant::now();
         self.forecasts.0[occasion as usize] = now + FORECAST_INTERVAL.max(RUN_PER_FORECAST * (now - began));

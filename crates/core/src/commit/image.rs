@@ -2,20 +2,21 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::Fields;
 use super::by_stream::ByStream;
 use super::contents::Contents;
 use super::result::KeyedLines;
+use super::{Fields, LAYERS_STREAM};
 use crate::hops::Routing;
 use crate::layer::{Handles, Incomplete};
+use crate::layers::Whereabouts;
 use crate::memory::Seal;
 use crate::round::DirectShifts;
 use crate::{Error, Result};
 
 /// The version of an image, of layer records and of the journal.
-const FORMAT_VERSION: u32 = 6;
+const FORMAT_VERSION: u32 = 7;
 
-/// From this one on, formats differ only in the [`Routing`] of their journals.
+/// From this one on, formats differ only in the [`Routing`] of their journals, and in what ends an image.
 const TYPED_VERSION: u32 = 3;
 
 /// It has regions without types or checksums, and nothing after them.
@@ -58,9 +59,11 @@ pub(super) struct WorldImage {
     pub incomplete_layers: Vec<Incomplete>,
     pub routing: Routing,
     pub keyed_lines: KeyedLines,
+    pub layers: Whereabouts,
 }
 
-/// The end of an image, but for its [`KeyedLines`]. Those of `29a4b4a2` and earlier lack both, and those of `6feeafd2` the lines.
+/// The end of an image, but for its [`KeyedLines`] and the place of its layers. Those of `29a4b4a2` and earlier lack all
+/// three, and those of `6feeafd2` the last two.
 #[derive(Default, Serialize, Deserialize)]
 struct Tail {
     /// `6feeafd2` kept a guess here of which lines of the result a solver might repeat.
@@ -73,7 +76,15 @@ impl WorldImage {
     pub fn encode(&self) -> Vec<u8> {
         let fields = self.regions.0.iter().map(|(_, stored)| stored.fields).collect();
         let tail = Tail { _unused: None, fields };
-        let parts = (FORMAT_VERSION, &self.counters, &self.regions, &self.incomplete_layers, tail, &self.keyed_lines);
+        let parts = (
+            FORMAT_VERSION,
+            &self.counters,
+            &self.regions,
+            &self.incomplete_layers,
+            tail,
+            &self.keyed_lines,
+            &self.layers,
+        );
         postcard::to_stdvec(&parts).expect("plain numbers serialise")
     }
 
@@ -98,9 +109,13 @@ impl WorldImage {
             _ => Routing::Current,
         };
         let (Tail { fields, .. }, rest) = take_if_there(tail).map_err(malformed)?;
-        let (keyed_lines, _) = take_if_there(rest).map_err(malformed)?;
+        let (keyed_lines, rest) = take_if_there(rest).map_err(malformed)?;
+        let layers = match version {
+            ..=6 => Whereabouts { stream: LAYERS_STREAM.into(), start: 0 },
+            _ => postcard::from_bytes(rest).map_err(malformed)?,
+        };
         regions.0.iter_mut().zip(fields).for_each(|((_, stored), fields)| stored.fields = fields);
-        Ok(Self { counters, regions, incomplete_layers, routing, keyed_lines })
+        Ok(Self { counters, regions, incomplete_layers, routing, keyed_lines, layers })
     }
 }
 
@@ -124,7 +139,7 @@ proptest::proptest! {
 
     #[test]
     fn any_bytes_are_refused_or_decode_to_an_image_that_survives_encoding(
-        version in 1u8..7,
+        version in 1u8..8,
         rest in proptest::collection::vec(proptest::prop_oneof![8 => 0u8..3, 1 => 0u8..=255], 0..60),
     ) {
         if let Ok(image) = WorldImage::decode(&[&[version], &rest[..]].concat()) {

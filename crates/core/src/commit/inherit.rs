@@ -1,12 +1,16 @@
 //! Carrying on at another P, from the last image of the old ranks.
 
+use std::ops::Range;
+
 use hashferry_control::Resume;
 
 use super::by_stream::ByStream;
+use super::image::WorldImage;
 use super::saved::{Saved, Source};
 use super::shelves::STREAM_OF;
-use super::{Commits, LAYERS_STREAM, region_stream};
+use super::{Commits, region_stream};
 use crate::layer::Handles;
+use crate::layers::Whereabouts;
 use crate::round::Rounds;
 use crate::shelf::{OldArray, OldShelf};
 use crate::{Buffer, Element, Error, Result};
@@ -45,24 +49,21 @@ impl Commits {
         Ok(Saved { commits: self, source: Source::Nothing })
     }
 
-    /// The handles of an old rank, and the bytes of its arena. None if there was no such rank.
-    pub(crate) fn inherited_layers(&mut self, rank: u32) -> Result<(Handles, u64)> {
+    /// The handles of an old rank, and the stream and the bytes that have its records. None if there was no such rank.
+    pub(crate) fn inherited_layers(&mut self, rank: u32) -> Result<(Handles, String, Range<u64>)> {
         if !self.inherited_ranks().contains(&rank) {
             return Ok(Default::default());
         }
         let mut old = self.inherited(rank)?;
-        Ok((old.world_image()?.counters.handles, old.stream_len(LAYERS_STREAM)))
+        let WorldImage { counters, layers: Whereabouts { stream, start }, .. } = old.world_image()?;
+        let end = old.stream_len(&stream).max(start);
+        Ok((counters.handles, stream, start..end))
     }
 
     /// The layers that the old ranks had, and their radix. All ranks must call it.
     pub(crate) fn inherited_handles_and_radix(&mut self, rounds: &mut Rounds) -> Result<(Handles, u32)> {
         let image = (self.rank == 0).then(|| self.inherited(0)?.world_image()).transpose()?;
         rounds.broadcast_value(&image.map(|image| (image.counters.handles, image.counters.radix)).unwrap_or_default())
-    }
-
-    /// Part of an old rank's arena, from [`inherited_layers`](Self::inherited_layers).
-    pub(crate) fn read_inherited_layers(&mut self, rank: u32, from: u64, into: &mut [u8]) -> Result<()> {
-        self.inherited(rank)?.read_stream(LAYERS_STREAM, from, into)
     }
 
     fn shares(&self) -> impl Iterator<Item = &(u32, Resume)> {

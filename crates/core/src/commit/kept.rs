@@ -6,6 +6,7 @@ use super::{Commits, LAYERS_STREAM, Occasion, REGION_PREFIX};
 use crate::admission::Admission;
 use crate::agent::JOURNAL_STREAM;
 use crate::round::Rounds;
+use crate::shelf::STREAM_PREFIX;
 use crate::{Error, Result};
 
 impl Commits {
@@ -50,7 +51,9 @@ impl Commits {
     pub(super) fn check_old_state_was_read(&mut self, rounds: &mut Rounds) -> Result<()> {
         let Some((old_size, shares)) = &self.inherited else { return Ok(()) };
         let mut streams = shares.iter().flat_map(|(_, share)| &share.streams);
-        let has_state = streams.any(|(name, _)| name.starts_with(REGION_PREFIX) || name == LAYERS_STREAM);
+        let has_state = streams.any(|(name, _)| {
+            name.starts_with(REGION_PREFIX) || name.starts_with(STREAM_PREFIX) || name == LAYERS_STREAM
+        });
         let has_read = !self.inherited_names.is_empty() || self.has_moved_layers || self.has_reported_kept;
         let accepts_loss = self.agent.as_ref().is_some_and(|agent| agent.accepts_loss);
         let mut on_any_rank = [has_state, has_read, accepts_loss].map(u8::from);

@@ -70,7 +70,7 @@ impl Source<'_> {
         match self {
             Self::Memory(bytes) => bytes.len() as u64,
             Self::Streamed(len, _) => *len as u64,
-            Self::Shelf(shelf) => shelf.bytes(),
+            Self::Shelf(shelf) => shelf.saved_bytes(),
         }
     }
 

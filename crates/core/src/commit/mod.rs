@@ -59,6 +59,7 @@ use crate::memory::Budget;
 use crate::shelf::Depot;
 
 const WORLD_STREAM: &str = "world";
+/// In formats up to 6. Later images name the stream of their layers.
 const LAYERS_STREAM: &str = "layers";
 const RESULT_STREAM: &str = "result";
 const PEAK_STREAM: &str = "peak";

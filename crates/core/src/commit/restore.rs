@@ -3,15 +3,14 @@
 use super::contents::Contents;
 use super::image::WorldImage;
 use super::saved::{Saved, Source};
-use super::{Commits, LAYERS_STREAM, ORIGIN_REGION, Spare, WORLD_STREAM, region_name, region_stream};
+use super::{Commits, ORIGIN_REGION, Spare, WORLD_STREAM, region_name, region_stream};
 use crate::admission::Admission;
 use crate::agent::JOURNAL_STREAM;
-use crate::layer::{Arena, IncompleteLayers, Layers};
-use crate::memory::Buffer;
+use crate::layer::{Handles, IncompleteLayers, StoredLayers};
+use crate::layers::{Arena, Layers, Whereabouts};
 use crate::round::Rounds;
+use crate::shelf::Shelf;
 use crate::{Error, Result};
-
-const LAYERS: &str = "the retained layers";
 
 impl Commits {
     pub(crate) fn is_resumed(&self) -> bool {
@@ -53,17 +52,14 @@ impl Commits {
         if !self.is_resumed() {
             return self.publish_inherited_result();
         }
-        let WorldImage { counters, regions, incomplete_layers, routing, keyed_lines } = self.saved().world_image()?;
+        let WorldImage { counters, regions, incomplete_layers, routing, keyed_lines, layers: whereabouts } =
+            self.saved().world_image()?;
         self.keyed_lines = keyed_lines;
         (rounds.round, rounds.direct_shifts) = (counters.round, counters.direct_shifts);
         (self.regions, layers.incomplete) = (regions, IncompleteLayers::restore(incomplete_layers));
         rounds.use_radix(counters.radix);
         self.spare = self.weigh_spare_work(rounds, admission)?;
-        let records = match self.spare {
-            Some((Spare { has_build: true, .. }, false)) => Buffer::named(&self.budget, LAYERS),
-            _ => self.saved().whole_stream(LAYERS_STREAM, LAYERS)?,
-        };
-        layers.arena = Arena::restore(counters.handles, records)?;
+        layers.arena = self.restore_layers(admission, counters.handles, whereabouts)?;
         self.end_of_restored_layers = layers.next().0;
         self.restore_peak()?;
         // Earlier releases kept a journal of an engine's work too. That work runs again from the image.
@@ -79,6 +75,20 @@ impl Commits {
         }
         rounds.replay_journal(self.streams.length(JOURNAL_STREAM), routing, self.last_cut_round);
         Ok(())
+    }
+
+    /// The shelf takes over the stream as it is.
+    fn restore_layers(&mut self, admission: &Admission, handles: Handles, place: Whereabouts) -> Result<Arena> {
+        let is_given_up = matches!(self.spare, Some((Spare { has_build: true, .. }, false)));
+        let (budget, len) = (self.budget.clone(), self.streams.length(&place.stream));
+        let bytes = if is_given_up { 0..0 } else { place.start..len.max(place.start) };
+        let stream = match &self.depot {
+            Some(depot) if !bytes.is_empty() => depot.restored_stream(place.stream.clone(), len),
+            _ => self.new_shelf_stream(),
+        };
+        let shelf = Shelf::for_layers(&budget, admission.shelf_disk.clone(), stream);
+        let mut read = |from, into: &mut [u8]| self.saved().read_stream(&place.stream, from, into);
+        Arena::restore(shelf, bytes.start, StoredLayers::new(&budget, handles, bytes, &mut read))
     }
 
     /// A journal fits only the program that wrote it. The user may have given the options on one host alone.

@@ -6,7 +6,7 @@ use crate::Result;
 use crate::admission::Admission;
 use crate::agent::Agent;
 use crate::bounds::RESIDENT_CHECK;
-use crate::layer::Layers;
+use crate::layers::Layers;
 use crate::link::{Label, Supervisor};
 use crate::round::Rounds;
 use hashferry_control::{Level, Order, Post};
@@ -40,7 +40,7 @@ pub(crate) enum Onward {
 pub(crate) struct SafePoint<'w> {
     pub commits: &'w mut Commits,
     pub rounds: &'w mut Rounds,
-    pub layers: &'w mut Layers,
+    pub layers: &'w Layers,
     pub admission: &'w mut Admission,
     pub occasion: Occasion,
     /// Refuses state that no image may hold.
@@ -60,19 +60,21 @@ impl SafePoint<'_> {
     /// `began` is when the solver was asked for its regions.
     pub(super) fn pass_with(
         &mut self,
-        mut save: Save<'_>,
+        save: Save<'_>,
         place: DescribePlace<'_>,
         began: Instant,
         is_due: bool,
     ) -> Result<Onward> {
+        // The save now lives no longer than the layers.
+        let mut save = save;
+        save.shelves.extend(Some(self.layers.arena.shelf()?).filter(|_| !save.omits_layers));
         self.commits.leave_out_lost_regions(&mut save);
         self.commits.note_kept(&save)?;
         if self.admission.is_on_trial() {
-            self.admission
-                .note_image((save.given_bytes() + self.layers.arena.image_bytes()) as u64 + save.shelved_bytes());
+            self.admission.note_image(save.given_bytes() as u64 + save.shelved_bytes());
         }
         if self.wants_forecast() {
-            self.commits.forecast(&save, &self.layers.arena, self.occasion, began);
+            self.commits.forecast(&save, self.occasion, began);
         }
         let is_due = is_due && !self.declines_order(&save)?;
         let stops = self.commits.rehearse(self.rounds, &save, place)?;
@@ -93,7 +95,7 @@ impl SafePoint<'_> {
     pub(super) fn declines_order(&mut self, save: &Save<'_>) -> Result<bool> {
         let most_bytes = self.commits.most_cut_bytes.take().filter(|_| self.occasion != Occasion::Awaited);
         let Some(most_bytes) = most_bytes else { return Ok(false) };
-        let mut sums = [self.commits.forecast(save, &self.layers.arena, self.occasion, Instant::now()), most_bytes];
+        let mut sums = [self.commits.forecast(save, self.occasion, Instant::now()), most_bytes];
         self.rounds.all_reduce(&mut sums, u64::saturating_add)?;
         let is_too_large = sums[0] > sums[1];
         if is_too_large {

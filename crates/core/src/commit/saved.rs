@@ -166,7 +166,7 @@ impl Saved<'_> {
         }
     }
 
-    pub(super) fn read_stream(&mut self, stream: &str, from: u64, into: &mut [u8]) -> Result<()> {
+    pub(crate) fn read_stream(&mut self, stream: &str, from: u64, into: &mut [u8]) -> Result<()> {
         let old_rank = if let Source::OldRank { rank, .. } = self.source { Some(rank) } else { None };
         let (names, name) = (&mut self.commits.inherited_names, region_name(stream));
         if old_rank.is_some() && name != stream && !into.is_empty() && names.iter().all(|read| read != name) {

@@ -52,7 +52,7 @@ impl SolverShelf {
 
 impl Save<'_> {
     pub(super) fn shelved_bytes(&self) -> u64 {
-        self.shelves.iter().map(|shelf| shelf.bytes()).sum()
+        self.shelves.iter().map(|shelf| shelf.saved_bytes()).sum()
     }
 
     pub(super) fn unsaved_shelved_bytes(&self) -> u64 {

@@ -9,6 +9,8 @@
 //! | `file` | is that of any other job, and keeps the page cache small |
 //! | [`ShelfReader`] | fetches volumes, and checks each string as it is used |
 //! | `window`, `direct` | bring it the volumes of a shelf that is read again and again, past the page cache |
+//! | `sweep` | reads a shelf that is still open, one string at a time |
+//! | `revisited` | has what only the retained layers need |
 //! | [`OldShelf`] | reads an old rank's after a resize |
 //! | [`SolverShelf`] | is a shelf and its reader behind calls that a solver cannot misuse |
 
@@ -17,10 +19,12 @@ mod file;
 mod old;
 mod plot;
 mod reader;
+mod revisited;
 mod shortcut;
 mod solver;
 mod stock;
 mod stream;
+mod sweep;
 mod window;
 
 use std::ops::Range;
@@ -33,9 +37,9 @@ use zerocopy::{FromBytes, Immutable, IntoBytes};
 pub use self::old::{OldArray, OldShelf};
 pub use self::reader::ShelfReader;
 pub use self::solver::SolverShelf;
-use self::stock::SharedStock;
-pub(crate) use self::stream::{Depot, Stream};
-use crate::bounds::{SHELF_PER_VOLUME, VOLUME_BYTES};
+use self::stock::{FILLING, SharedStock};
+pub(crate) use self::stream::{Depot, STREAM_PREFIX, Stream};
+pub(crate) use self::sweep::Sweep;
 use crate::{Budget, Buffer, Result};
 
 /// Where a shelf's strings lie if there is a disk. If there is none they stay in memory, and are charged.
@@ -47,6 +51,9 @@ pub enum Shelving {
     MemoryIfRoom,
     /// The same, for strings that last until the next commit. If one is expected, they also go to the disk at once.
     Lasting,
+    /// In memory if there is room, for strings that are read again and again while more are added. Cuts hold the open one too.
+    #[doc(hidden)]
+    Revisited,
 }
 
 /// The disk that a rank has for its shelves.
@@ -81,6 +88,8 @@ pub struct Shelf {
     index: Arc<Buffer<Sealed>>,
     len: usize,
     stock: Arc<SharedStock>,
+    disk: Option<Disk>,
+    shelving: Shelving,
 }
 
 /// The bytes of the first so many strings.
@@ -107,7 +116,9 @@ impl Shelf {
             tail_start: 0,
             index: Arc::new(Buffer::named(budget, name)),
             len: 0,
-            stock: SharedStock::new(budget, name, disk, stream, shelving),
+            stock: SharedStock::new(budget, name, disk.clone(), stream, shelving),
+            disk,
+            shelving,
         }
     }
 
@@ -163,12 +174,12 @@ impl Shelf {
 
     /// Without one, all strings stay in memory.
     pub fn has_disk(&self) -> bool {
-        self.stock.lock().has_disk
+        self.disk.is_some()
     }
 
     /// What a shelf of so many bytes gathers in memory before it writes.
     pub fn volume_bytes(shelf_bytes: u64) -> u64 {
-        (shelf_bytes / SHELF_PER_VOLUME).clamp(*VOLUME_BYTES.start(), *VOLUME_BYTES.end())
+        crate::limits::volume_bytes(shelf_bytes)
     }
 
     /// Whether all of it has room in memory. A restored shelf still takes each string from the disk once.
@@ -219,13 +230,16 @@ impl Shelf {
 
     /// The disk's checksums would vouch for a string that was damaged while it waited, and a commit would keep it for good.
     fn end_checked_volume(&mut self) -> Result<()> {
-        self.copy_from(self.tail_start, &mut |_| Ok(()))?;
+        self.copy_strings_from(self.tail_start, &mut |_| Ok(()))?;
         self.end_volume()
     }
 
     fn end_volume(&mut self) -> Result<()> {
-        self.stock.add(&self.tail)?;
         let bytes = self.tail_start..self.tail_start + self.tail.len() as u64;
+        match self.shelving == Shelving::Revisited && is_swollen(&bytes) && !self.has_disk() {
+            true => self.stock.lock().add_in_place(&mut self.tail)?,
+            false => self.stock.add(&self.tail)?,
+        }
         self.tail_start = bytes.end;
         if is_swollen(&bytes) {
             self.tail.discard()
@@ -262,12 +276,17 @@ impl Shelf {
     /// A reader of a closed shelf. It charges for the largest volume.
     pub fn reader(&self) -> Result<ShelfReader> {
         assert!(self.tail.is_empty(), "a shelf is closed before it is read");
-        ShelfReader::new(self.index.clone(), self.stock.clone())
+        ShelfReader::new(self.index.clone(), self.stock.clone(), true)
+    }
+
+    /// What its stream has after a cut.
+    pub(crate) fn saved_bytes(&self) -> u64 {
+        if self.shelving == Shelving::Revisited { self.tail_start + self.tail.len() as u64 } else { self.bytes() }
     }
 
     /// What a cut must add to its stream. There is none unless the job commits.
     pub(crate) fn unsaved(&self) -> Option<Edit> {
-        self.stock.lock().stream.as_ref().map(|stream| stream.edit(self.bytes() - stream.bytes))
+        self.stock.lock().stream.as_ref().map(|stream| stream.edit(self.saved_bytes() - stream.bytes))
     }
 
     /// Whether that is its stream, and no byte of it is only on the disk.
@@ -276,12 +295,28 @@ impl Shelf {
     }
 
     pub(crate) fn mark_saved(&self) {
-        self.stock.lock().stream.iter_mut().for_each(|stream| stream.bytes = self.bytes());
+        self.stock.lock().stream.iter_mut().for_each(|stream| stream.bytes = self.saved_bytes());
     }
 
-    /// Hands on the bytes from the start of some string to the end, a piece at a time. It fails before the last piece of
-    /// a string that is damaged.
-    pub(crate) fn copy_from(&self, mut at: u64, take: &mut dyn FnMut(&[u8]) -> Result<()>) -> Result<()> {
+    /// Hands on what a cut holds from some byte on, a piece at a time. It fails before the last piece of a string that is
+    /// damaged.
+    pub(crate) fn copy_from(&self, from: u64, take: &mut dyn FnMut(&[u8]) -> Result<()>) -> Result<()> {
+        let kept = from.max(self.stock.lock().forgotten_bytes());
+        (from..kept)
+            .step_by(FILLING.len())
+            .try_for_each(|at| take(&FILLING[..FILLING.len().min((kept - at) as usize)]))?;
+        let start = self.start_of(self.index().partition_point(|sealed| sealed.end <= kept));
+        let mut skipped = (kept - start) as usize;
+        let mut take = |mut piece: &[u8]| {
+            skipped -= piece.split_off(..skipped.min(piece.len())).map_or(0, <[u8]>::len);
+            if piece.is_empty() { Ok(()) } else { take(piece) }
+        };
+        self.copy_strings_from(start, &mut take)?;
+        take(&self.tail[self.sealed_tail_bytes()..(self.saved_bytes() - self.tail_start) as usize])
+    }
+
+    /// The sealed ones, from the start of one of them.
+    fn copy_strings_from(&self, mut at: u64, take: &mut dyn FnMut(&[u8]) -> Result<()>) -> Result<()> {
         let mut room = vec![
             0;
             self.tail_start.saturating_sub(at).min(self.stock.lock().largest_bytes().clamp(4096, 64 << 10))

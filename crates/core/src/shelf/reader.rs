@@ -21,6 +21,8 @@ pub struct ShelfReader {
     /// For the largest volume. It has no pages until a volume is copied.
     room: Buffer<u8>,
     window: Option<Arc<SharedWindow>>,
+    /// Its caller may drop it too soon to pay for one.
+    pub(super) shuns_window: bool,
     /// The volume at hand, and which of the shelf's bytes it has.
     volume: (Fetched, Range<u64>),
     /// What is left of the string at hand, within that volume.
@@ -32,15 +34,26 @@ pub struct ShelfReader {
 }
 
 impl ShelfReader {
-    pub(super) fn new(index: Arc<Buffer<Sealed>>, stock: Arc<SharedStock>) -> Result<Self> {
+    pub(super) fn new(index: Arc<Buffer<Sealed>>, stock: Arc<SharedStock>, is_charged: bool) -> Result<Self> {
         let (mut charge, mut room, largest_bytes) = {
             let stock = stock.lock();
             (stock.budget().empty(stock.name), stock.new_buffer(), stock.largest_bytes())
         };
-        charge.resize(largest_bytes)?;
+        charge.resize(if is_charged { largest_bytes } else { 0 })?;
         room.set_len(largest_bytes as usize)?;
         let (volume, runs, ordered) = ((Fetched::Copied(0), 0..0), [0..0, 0..0], VecDeque::new());
-        Ok(Self { index, stock, _charge: charge, room, window: None, volume, unread: 0..0, runs, ordered })
+        Ok(Self {
+            index,
+            stock,
+            _charge: charge,
+            room,
+            window: None,
+            shuns_window: false,
+            volume,
+            unread: 0..0,
+            runs,
+            ordered,
+        })
     }
 
     /// Starts on a run of strings. The disk reads ahead through it, and on into the run that will come `next`.
@@ -54,7 +67,7 @@ impl ShelfReader {
     }
 
     fn fit_window(&mut self) {
-        if self.stock.lock().suits_window() {
+        if !self.shuns_window && self.stock.lock().suits_window() {
             let window = self.window.get_or_insert_with(|| SharedWindow::new(&self.stock.lock()));
             window.lock().open();
         } else if let Some(window) = &self.window {

@@ -3,8 +3,7 @@
 use std::ops::Range;
 use std::sync::{Mutex, PoisonError};
 
-use super::file::window_bytes;
-use super::{Disk, Shelf, ShelfReader, Shelving, Stream, bytes_before, span};
+use super::{Disk, Shelf, Shelving, Stream, Sweep, span};
 use crate::error::require;
 use crate::{Budget, Result};
 
@@ -17,25 +16,19 @@ pub struct SolverShelf {
     /// The name of its elements' type. It comes back only as that.
     pub(crate) element: String,
     budget: Budget,
-    disk: Option<Disk>,
-    /// It is made at the first read, and lasts until the next array is added.
-    reading: Mutex<Option<Reading>>,
-}
-
-struct Reading {
-    reader: ShelfReader,
-    last_number: usize,
+    /// It lasts until the shelf changes.
+    reading: Mutex<Sweep>,
 }
 
 impl SolverShelf {
     pub(crate) fn empty(budget: &Budget, disk: Option<Disk>, stream: Option<Stream>, element: &str) -> Self {
-        let arrays = Shelf::empty(budget, disk.clone(), stream, "the solver's shelf", Shelving::Lasting);
-        Self { arrays, element: element.to_owned(), budget: budget.clone(), disk, reading: Mutex::default() }
+        let arrays = Shelf::empty(budget, disk, stream, "the solver's shelf", Shelving::Lasting);
+        Self { arrays, element: element.to_owned(), budget: budget.clone(), reading: Mutex::default() }
     }
 
     /// An empty one of the same kind, over another stream.
     pub(crate) fn like(&self, stream: Option<Stream>) -> Self {
-        Self::empty(&self.budget, self.disk.clone(), stream, &self.element)
+        Self::empty(&self.budget, self.arrays.disk.clone(), stream, &self.element)
     }
 
     /// How many arrays it has.
@@ -59,6 +52,7 @@ impl SolverShelf {
     /// Keeps the first so many arrays, and frees the memory and the disk of the rest.
     pub fn truncate(&mut self, len: usize) -> Result<()> {
         require!(len <= self.len(), "the shelf cannot keep {len} arrays, since it has only {}", self.len());
+        self.reading = Mutex::default();
         self.arrays.truncate(len);
         Ok(())
     }
@@ -78,31 +72,7 @@ impl SolverShelf {
         let (shelf, bytes) = (&self.arrays, self.span_of(number)?);
         let len = (bytes.end - bytes.start) as usize;
         require!(into.len() == len, "array {number} of the shelf has {len} bytes, not {}", into.len());
-        // Closing the shelf would cost a solver that reads between its appends a volume for each array.
-        if let Some(start) = bytes.start.checked_sub(shelf.tail_start) {
-            into.copy_from_slice(&shelf.tail[start as usize..][..len]);
-            let is_sound = crc32fast::hash(into) == shelf.index[number].checksum;
-            return if is_sound { Ok(()) } else { Err(shelf.stock.lock().damage_at(bytes.start)) };
-        }
-        let mut reading = self.reading.lock().unwrap_or_else(PoisonError::into_inner);
-        let Reading { reader, last_number } = match &mut *reading {
-            Some(reading) => reading,
-            none => {
-                let reader = ShelfReader::new(shelf.index.clone(), shelf.stock.clone())?;
-                none.insert(Reading { reader, last_number: self.len() })
-            }
-        };
-        let is_backward = number < std::mem::replace(last_number, number);
-        let next = if is_backward { self.just_before(number) } else { number + 1..self.len() };
-        into.copy_from_slice(reader.get(number..number + 1, next)?);
-        Ok(())
-    }
-
-    /// A reader orders a run from its first volume on, so a run that is read backward must fit its window.
-    fn just_before(&self, number: usize) -> Range<usize> {
-        let index = self.arrays.index();
-        let start = bytes_before(index, number);
-        let ahead_bytes = (window_bytes(&self.budget) / 2).max(Shelf::volume_bytes(start));
-        index[..number].partition_point(|sealed| sealed.end + ahead_bytes <= start)..number
+        let mut sweep = self.reading.lock().unwrap_or_else(PoisonError::into_inner);
+        sweep.go_to(shelf, number).map(|()| into.copy_from_slice(sweep.string(shelf)))
     }
 }

@@ -15,6 +15,9 @@ use crate::bounds::DIRECT_WINDOW_BYTES;
 use crate::memory::{Borrower, Claim};
 use crate::{Budget, Buffer, Error, Result};
 
+/// What a stream gets in place of bytes that were forgotten before it had them.
+pub static FILLING: [u8; 4096] = [0; 4096];
+
 /// Whole strings that move together.
 struct Volume {
     /// Among the bytes of all strings.
@@ -69,6 +72,10 @@ pub struct Stock {
     pub stream: Option<Stream>,
     shelving: Shelving,
     volumes: Vec<Volume>,
+    /// So many of them have been forgotten. They keep their numbers, which readers go by.
+    forgotten: usize,
+    /// Where those end: among the bytes, and in the file.
+    forgotten_bytes: (u64, u64),
     /// Memory of an earlier shelf, for the next volumes. It is borrowed like theirs, and is the first to be given back.
     spare: Vec<Buffer<u8>>,
     /// The shelf was closed before it had filled a volume. That one is charged like any buffer, and never leaves.
@@ -103,6 +110,8 @@ impl SharedStock {
                 unread_volumes: 0,
                 shelving,
                 volumes: Vec::new(),
+                forgotten: 0,
+                forgotten_bytes: (0, 0),
                 spare: Vec::new(),
                 is_small: false,
                 ample_disk_bytes: disk.as_ref().map_or(0, |disk| disk.ample_bytes),
@@ -171,7 +180,7 @@ impl Stock {
     }
 
     pub fn is_resident(&self) -> bool {
-        self.volumes.iter().all(Volume::has_room)
+        self.volumes[self.forgotten..].iter().all(Volume::has_room)
     }
 
     pub fn may_read_disk(&self) -> bool {
@@ -181,7 +190,7 @@ impl Stock {
     /// Whether some of it will come from the disk again and again, in reads that are long enough to go past the page cache.
     pub fn suits_window(&self) -> bool {
         self.has_used_disk
-            && self.shelving == Shelving::Lasting
+            && matches!(self.shelving, Shelving::Lasting | Shelving::Revisited)
             && window_bytes(self.budget()) >= DIRECT_WINDOW_BYTES
             && !self.budget().has_room_for_shelves()
             && !self.is_resident()
@@ -257,11 +266,58 @@ impl Stock {
         stream.map_or(Ok(()), |stream| stream.read(from, into, caching))
     }
 
+    /// That of the last volume: among the bytes, and in the file.
+    fn end(&self) -> (u64, u64) {
+        self.volumes.last().map_or(self.forgotten_bytes, |last| (last.bytes.end, last.file_range().end))
+    }
+
+    /// What the volumes would take in memory.
+    pub fn paged_bytes(&self) -> u64 {
+        self.end().1 - self.forgotten_bytes.1
+    }
+
+    /// The bytes that it no longer has.
+    pub fn forgotten_bytes(&self) -> u64 {
+        self.forgotten_bytes.0
+    }
+
+    /// Frees the memory of the volumes that end by this byte.
+    pub fn forget_before(&mut self, end: u64) {
+        while let Some(volume) = self.volumes.get_mut(self.forgotten).filter(|volume| volume.bytes.end <= end) {
+            self.claim.add_resident(volume.memory.take().map_or(0, |_| -(volume.paged_bytes() as i64)));
+            (self.forgotten, self.forgotten_bytes) = (self.forgotten + 1, (volume.bytes.end, volume.file_range().end));
+        }
+        self.claim.resize(self.paged_bytes()).expect("less always succeeds");
+    }
+
+    /// Has an empty stock begin after so many bytes, which are forgotten.
+    pub fn start_after(&mut self, bytes: u64) {
+        self.forgotten_bytes.0 = bytes;
+    }
+
+    /// Empties the stream, if every volume is in memory.
+    pub fn leave_disk(&mut self) {
+        if self.is_in_memory()
+            && let Some(stream) = &mut self.stream
+        {
+            stream.truncate(0);
+            self.volumes.iter_mut().for_each(|volume| volume.is_in_file = false);
+        }
+    }
+
+    /// Adds a volume with no copy, for a stock that has no disk.
+    pub fn add_in_place(&mut self, bytes: &mut Buffer<u8>) -> Result<()> {
+        let memory = bytes.move_to(&self.own_account);
+        let number = self.push(memory.len() as u64)?;
+        (self.volumes[number].checksum, self.volumes[number].memory) = (crc32fast::hash(&memory), Some(memory.into()));
+        Ok(())
+    }
+
     /// Adds a volume that lies nowhere yet, and returns its number.
     fn push(&mut self, len: u64) -> Result<usize> {
-        let (start, file_offset) = self.volumes.last().map_or((0, 0), |last| (last.bytes.end, last.file_range().end));
+        let (start, file_offset) = self.end();
         let volume = Volume::new(start..start + len, file_offset);
-        self.claim.resize(volume.file_range().end)?;
+        self.claim.resize(volume.file_range().end - self.forgotten_bytes.1)?;
         self.volumes.push(volume);
         Ok(self.volumes.len() - 1)
     }
@@ -326,7 +382,7 @@ impl Stock {
     fn expects_cut(&self) -> bool {
         self.stream.as_ref().is_some_and(|stream| match self.shelving {
             Shelving::Disk => stream.has_seen_cut(),
-            Shelving::MemoryIfRoom => false,
+            Shelving::MemoryIfRoom | Shelving::Revisited => false,
             Shelving::Lasting => stream.has_seen_cut() || stream.folder_is_kept(),
         })
     }
@@ -342,8 +398,11 @@ impl Stock {
     /// A stream has no gaps, so the volumes before this one go first. They stay in memory, and no cut need write them.
     fn deposit(&mut self, number: usize, bytes: &[u8]) -> Result<()> {
         let first = self.stream.as_ref().map_or(number, |stream| self.volumes_of(stream.bytes..stream.bytes).start);
-        let caching = self.caching();
+        let (first, caching) = (first.max(self.forgotten), self.caching());
         let Some(stream) = &mut self.stream else { return Ok(()) };
+        while stream.bytes < self.forgotten_bytes.0 {
+            stream.extend_to(self.forgotten_bytes.0.min(stream.bytes + FILLING.len() as u64), &FILLING, caching)?;
+        }
         for earlier in &self.volumes[first.min(number)..number] {
             // Damage that reached a commit would end every later attempt.
             let sound = earlier.sound_bytes().ok_or_else(|| stream.fail(damage_in_memory(self.name)))?;
@@ -421,8 +480,8 @@ impl Stock {
                 self.unread_volumes -= usize::from(last.is_unread);
             }
         }
-        let end = self.volumes.last().filter(|_| !self.is_small).map_or(0, |last| last.file_range().end);
-        self.claim.resize(end).expect("less always succeeds");
+        let end = if self.is_small { 0 } else { self.end().1 };
+        self.claim.resize(end - self.forgotten_bytes.1).expect("less always succeeds");
         self.file.iter_mut().for_each(|file| file.truncate(end));
     }
 
@@ -443,7 +502,7 @@ impl Stock {
 
     /// Whether only the disk has a volume.
     pub fn has_left(&self, number: usize) -> bool {
-        self.volumes.get(number).is_some_and(|volume| volume.memory.is_none())
+        number >= self.forgotten && self.volumes.get(number).is_some_and(|volume| volume.memory.is_none())
     }
 
     /// Shows where the disk has a volume.
@@ -506,7 +565,7 @@ impl Stock {
     }
 
     pub fn is_in_memory(&self) -> bool {
-        self.volumes.iter().all(|volume| volume.memory.is_some())
+        self.volumes[self.forgotten..].iter().all(|volume| volume.memory.is_some())
     }
 
     /// The error for a string that starts here, and fails its checksum.

@@ -16,6 +16,9 @@ use crate::bounds::{PLOTTED_STREAM_BYTES, STREAM_PER_PLOT};
 use crate::link::Supervisor;
 use crate::{Error, Result};
 
+/// The names of shelves' streams start so.
+pub(crate) const STREAM_PREFIX: &str = "shelf ";
+
 /// Hands out a rank's streams, and knows which of them shelves still use.
 pub(crate) struct Depot {
     agent: Arc<Agent>,
@@ -58,7 +61,7 @@ impl Depot {
 
     pub fn new_stream(self: &Arc<Self>) -> Stream {
         self.names().made += 1;
-        let name = format!("shelf {}.{}", self.resumed_from, self.names().made);
+        let name = format!("{STREAM_PREFIX}{}.{}", self.resumed_from, self.names().made);
         self.stream(name, 0)
     }
 
@@ -89,6 +92,11 @@ pub(crate) struct Stream {
 }
 
 impl Stream {
+    /// A new one of the same rank.
+    pub fn successor(&self) -> Self {
+        self.depot.new_stream()
+    }
+
     pub fn edit(&self, append_bytes: u64) -> Edit {
         Edit { stream: self.name.clone(), keep: 0..self.bytes, append_bytes }
     }

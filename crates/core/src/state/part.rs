@@ -10,7 +10,7 @@ use super::moving::{cannot_move, read_old_ranks};
 use super::resume::use_state;
 use super::{PLACE_REGION, SEE_PORTING, State};
 use crate::error::require;
-use crate::layer::Arena;
+use crate::layers::Arena;
 use crate::memory::{Buffer, Element};
 use crate::round::Rounds;
 use crate::shelf::SolverShelf;

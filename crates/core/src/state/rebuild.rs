@@ -13,7 +13,8 @@ use super::place::Way;
 use super::reading::{common_parts, read_back};
 use super::{State, cannot_move, read_old_ranks};
 use crate::bounds::MOVED_BYTES;
-use crate::layer::{Arena, Handles};
+use crate::layer::Handles;
+use crate::layers::Arena;
 use crate::round::Rounds;
 use crate::{Layer, Result, Save, Saved, Untyped, World};
 

@@ -11,7 +11,7 @@ use super::{LoopEnd, PLACE_REGION, PUBLISHED_REGION, ROUTED_REGION, SEE_PORTING,
 use crate::agent::Agent;
 use crate::commit::{Comparison, Occasion, meet_for_commit};
 use crate::error::require;
-use crate::layer::Layers;
+use crate::layers::Layers;
 use crate::limits::AUTOMATIC_RADIX;
 use crate::round::Rounds;
 use crate::{Layer, Result, World};

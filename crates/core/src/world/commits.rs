@@ -6,7 +6,7 @@ use serde::de::DeserializeOwned;
 
 use crate::commit::{Occasion, Onward, SafePoint};
 use crate::error::require;
-use crate::layer::Layers;
+use crate::layers::Layers;
 use crate::state::State;
 use crate::{Buffer, Element, Error, Result, Save, Saved, World};
 

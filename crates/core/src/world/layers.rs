@@ -10,12 +10,12 @@ impl World {
     ///
     /// A rank with no part in the route stores nothing.
     pub fn retain(&mut self, route: &Route, sources: Ends<'_>, targets: Ends<'_>) -> Result<Layer> {
-        self.layers.retain(&mut self.rounds, route, sources, targets, Notes::default())
+        self.layers.retain(&mut self.rounds, route, [sources, targets], Notes::default())
     }
 
     /// Keeps a layer without entries, for a step that is known to send nothing. All ranks must call it.
     pub fn retain_nothing(&mut self) -> Result<Layer> {
-        self.all_or_fail("a `retain`", |world| world.layers.arena.append(|_| Ok(())))
+        self.all_or_fail("a `retain`", |world| world.layers.arena.append(&mut |_| Ok(())))
     }
 
     /// The layers that are retained, oldest first. A solver with steps may ask only where it may run a round.
@@ -44,7 +44,7 @@ impl World {
     /// Like [`open_layer`](Self::open_layer), reusing the memory of one that was opened before.
     pub fn open_layer_into(&self, layer: Layer, open: &mut OpenLayer) -> Result<()> {
         self.state.note_look();
-        self.layers.open(layer, open)
+        self.layers.arena.with_record(layer, |record| open.unpack(layer, record, self.size()))
     }
 
     /// Starts to replay a layer with one value for each entry. All ranks must call it.
@@ -95,6 +95,7 @@ impl World {
     ) -> Result<Replay<'_, V>> {
         require!(width > 0, "a value needs a width of at least 1");
         self.layers.arena.check_has(layer).inspect_err(|_| self.state.note_look())?;
-        self.layers.prepare_replay(&mut self.rounds, layer, direction, width)
+        let record = self.layers.arena.record(layer)?;
+        self.layers.replays.prepare(&mut self.rounds, (layer, record, false), direction, width)
     }
 }

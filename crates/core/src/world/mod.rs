@@ -18,10 +18,12 @@ use hashferry_control::{Stats, ToAgent, ToRank, Welcome};
 use crate::admission::Admission;
 use crate::agent::Agent;
 use crate::commit::Commits;
-use crate::layer::Layers;
+use crate::layer::{Layer, Replays};
+use crate::layers::{Arena, Layers};
 use crate::link::{self, Links, Supervisor};
 use crate::memory::Budget;
 use crate::round::Rounds;
+use crate::shelf::Shelf;
 use crate::state::{State, finish_steps};
 use crate::timelines::gather_timelines;
 use crate::{Error, Result};
@@ -50,7 +52,8 @@ impl World {
         let mut rounds = Rounds::new(links, budget, admission.reminder());
         // Hosts compare a solver's code, and may each build the command.
         rounds.has_one_build = welcome.is_none_or(|welcome| welcome.lists_code);
-        let (layers, state) = (Layers::new(&rounds), State::default());
+        let shelf = Shelf::for_layers(budget, admission.shelf_disk.clone(), commits.new_shelf_stream());
+        let (layers, state) = (Layers::new(&rounds, Arena::new(shelf)), State::default());
         Self { rounds, layers, admission, commits, state, agent, payload, is_finished: false }
     }
 
@@ -176,8 +179,12 @@ impl hashferry_rounds::Rank for World {
         &self.rounds
     }
 
-    fn as_parts(&mut self) -> (&mut Rounds, &mut Layers) {
-        (&mut self.rounds, &mut self.layers)
+    fn as_parts(&mut self) -> (&mut Rounds, &mut Replays) {
+        (&mut self.rounds, &mut self.layers.replays)
+    }
+
+    fn as_parts_at(&mut self, layer: Layer) -> Result<(&mut Rounds, &mut Replays, &[u8])> {
+        Ok((&mut self.rounds, &mut self.layers.replays, self.layers.arena.record(layer)?))
     }
 }
 

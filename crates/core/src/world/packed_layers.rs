@@ -36,7 +36,7 @@ pub fn replay_packed_layer<V: Value>(
     gather: impl FnMut(Entries<'_>, &mut [V]),
     scatter: impl FnMut(Entries<'_>, &[V]),
 ) -> Result<()> {
-    let replay = world.layers.prepare_replay_of::<V>(&mut world.rounds, (Layer(label), Some(bytes)), direction, 1)?;
+    let replay = world.layers.replays.prepare::<V>(&mut world.rounds, (Layer(label), bytes, true), direction, 1)?;
     replay.run(gather, scatter)
 }
 
@@ -51,5 +51,5 @@ pub fn replay_opposed_layers<V: Value>(
     gather: &mut dyn FnMut(Direction, Entries<'_>, &mut [V]),
     scatter: &mut dyn FnMut(Direction, Entries<'_>, &[V]),
 ) -> Result<()> {
-    scratch.replay((&mut world.layers, &mut world.rounds), layers_and_label, gather, scatter)
+    scratch.replay((&mut world.layers.replays, &mut world.rounds), layers_and_label, gather, scatter)
 }

@@ -1,7 +1,7 @@
 //! The calls that bring the old ranks' regions and layers to another P.
 
 use crate::error::require;
-use crate::layer::OldLayers;
+use crate::layer::{StoredLayers, split_all};
 use crate::{Buffer, Element, Home, Layer, Result, RoundKind, Saved, World};
 
 impl World {
@@ -16,10 +16,14 @@ impl World {
         require!(old_size <= self.size(), "layers can be split only after a resize to more processes");
         self.all_or_fail("the splitting of layers", |Self { rounds, layers, commits, state, .. }| {
             let rank = rounds.rank();
-            let (handles, bytes) = commits.inherited_layers(rank)?;
-            let mut read = |from, into: &mut [u8]| commits.read_inherited_layers(rank, from, into);
-            let old = OldLayers::new(&rounds.budget, old_size, handles, bytes, &mut read);
-            layers.split_all(rounds, old, homes, kind_of)?;
+            let (handles, stream, bytes) = commits.inherited_layers(rank)?;
+            let mut read = |from, into: &mut [u8]| commits.inherited(rank)?.read_stream(&stream, from, into);
+            let old = StoredLayers::new(&rounds.budget, handles, bytes, &mut read);
+            let next = split_all(rounds, (old_size, old), homes, kind_of, &mut |layer, write| {
+                layers.arena.skip_to(layer);
+                layers.arena.append(write)
+            })?;
+            layers.arena.skip_to(next);
             (commits.has_moved_layers, state.lacks_layers) = (true, false);
             Ok(())
         })

@@ -1,39 +1,38 @@
-//! Layers: rounds that were retained, packed into one arena, and replayed with values only.
+//! Layers: rounds that were retained, packed into records, and replayed with values only.
 
-mod arena;
 #[cfg(target_arch = "x86_64")]
 mod avx2;
 mod bits;
 mod block;
 mod cursor;
 mod entries;
+mod handles;
 mod incomplete;
 mod list;
 mod noted;
-mod old_layers;
 mod opposed;
 mod record;
 mod replay;
 mod sizes;
 mod split;
+mod stored;
 
 use serde::{Deserialize, Serialize};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use crate::round::{Rounds, Route};
 
-pub use self::arena::{Arena, Handles};
 pub use self::cursor::{Blocks, Cursor};
 pub use self::entries::Entries;
 pub use self::entries::consecutive;
+pub use self::handles::{Handles, frame, unframe};
 pub use self::incomplete::{Incomplete, IncompleteLayers, SharedIncomplete};
 pub use self::noted::{NotedReplay, Notes};
-pub use self::old_layers::OldLayers;
 pub use self::opposed::OpposedLayers;
-use self::replay::ReplayScratch;
-pub use self::replay::{Replay, Suspended};
+pub use self::replay::{Replay, Replays, Suspended};
 pub use self::sizes::LayerSizes;
-pub use self::split::Home;
+pub use self::split::{Home, split_all};
+pub use self::stored::StoredLayers;
 use crate::Result;
 use crate::error::require;
 use crate::memory::Buffer;
@@ -105,10 +104,16 @@ impl OpenLayer {
         Self { route, source_slots: list(), source_tags: list(), target_slots: list(), target_tags: list() }
     }
 
-    fn unpack(&mut self, bytes: &[u8], size: u32, notes: &mut Vec<Vec<u32>>) -> Result<()> {
-        let [sources, targets, _] = record::read(bytes, size, &mut self.route, notes)?;
+    /// From one rank's record of a layer, in a job of `size` ranks.
+    #[doc(hidden)]
+    pub fn unpack(&mut self, layer: Layer, bytes: &[u8], size: u32) -> Result<()> {
+        let mut notes = Vec::new();
+        // Rounds count up from 0, so layers count down.
+        self.route.origin = !layer.0;
+        let [sources, targets, _] = record::read(bytes, size, &mut self.route, &mut notes)?;
         sources.unpack_all(bytes, &mut self.source_slots, &mut self.source_tags)?;
-        targets.unpack_all(bytes, &mut self.target_slots, &mut self.target_tags)
+        targets.unpack_all(bytes, &mut self.target_slots, &mut self.target_tags)?;
+        check_is_no_wave(layer, &notes)
     }
 }
 
@@ -118,89 +123,22 @@ fn check_is_no_wave(layer: Layer, notes: &[Vec<u32>]) -> Result<()> {
     Ok(())
 }
 
-/// A rank's retained layers, and the one that is being replayed.
-pub struct Layers {
-    size: u32,
-    /// Their packed records.
-    pub arena: Arena,
-    /// Those that still lack sends.
-    pub incomplete: IncompleteLayers,
-    replay: ReplayScratch,
-    /// Those of the layers that engines keep themselves.
-    pub packed_sizes: LayerSizes,
-}
+/// Appends one layer's record to a buffer. It may be empty.
+pub type WriteRecord<'a> = &'a mut dyn FnMut(&mut Buffer<u8>) -> Result<()>;
 
-impl Layers {
-    /// None yet.
-    pub fn new(rounds: &Rounds) -> Self {
-        let (arena, replay) = (Arena::new(&rounds.budget), ReplayScratch::new(rounds.rank(), &rounds.budget));
-        Self {
-            size: rounds.size(),
-            arena,
-            incomplete: IncompleteLayers::default(),
-            replay,
-            packed_sizes: LayerSizes::default(),
-        }
-    }
-
-    /// The handle that the next one will get.
-    pub fn next(&self) -> Layer {
-        self.arena.handles().next()
-    }
-
-    /// Those that are retained, oldest first.
-    pub fn live(&self) -> impl DoubleEndedIterator<Item = Layer> + use<> {
-        self.arena.handles().clone().into_live()
-    }
-
-    /// The entries that all ranks send in the layers from `first` on, which is the same at any P.
-    pub fn count_sources(&self, rounds: &mut Rounds, first: Layer) -> Result<u64> {
-        let (mut route, mut sources) = (Route::new(rounds.rank(), &rounds.budget), [0]);
-        for (_, bytes) in self.arena.records().filter(|(layer, _)| *layer >= first) {
-            record::read(bytes, rounds.size(), &mut route, &mut Vec::new())?;
-            sources[0] += route.sent() as u64;
-        }
-        rounds.all_reduce(&mut sources, u64::wrapping_add).map(|()| sources[0])
-    }
-
-    /// Keeps a route with the slots at its two ends, and with lists for whoever replays it.
-    pub fn retain(
-        &mut self,
-        rounds: &mut Rounds,
-        route: &Route,
-        sources: Ends<'_>,
-        targets: Ends<'_>,
-        notes: Notes<'_>,
-    ) -> Result<Layer> {
-        prepare_to_retain(rounds, route, sources, targets)?;
-        let is_empty = route.passes.is_empty() && notes.lists.iter().all(|note| note.is_empty());
-        let size = self.size;
-        let write =
-            |bytes: &mut _| if is_empty { Ok(()) } else { record::write(bytes, size, route, notes, sources, targets) };
-        rounds.all_or_fail("a `retain`", |_| self.arena.append(write))
-    }
-
-    /// Unpacks this rank's part of a layer.
-    pub fn open(&self, layer: Layer, open: &mut OpenLayer) -> Result<()> {
-        // Rounds count up from 0, so layers count down.
-        open.route.origin = !layer.0;
-        let mut notes = Vec::new();
-        open.unpack(self.arena.record(layer)?, self.size, &mut notes)?;
-        check_is_no_wave(layer, &notes)
-    }
-
-    /// Adds up what the retained layers hold: the bytes that cross in a replay, those for routing, and those of local lists.
-    pub fn measure(&self, rounds: &Rounds) -> Result<(u64, u64, u64)> {
-        let (mut route, mut sizes) = (Route::new(rounds.rank(), &rounds.budget), self.packed_sizes);
-        let all_bytes = self.arena.allocated_bytes() + sizes.bytes;
-        for (_, bytes) in self.arena.records() {
-            sizes += LayerSizes::of(bytes, self.size, &mut route)?;
-        }
-        // The index, the framing and the unused end of the allocation are shared out in proportion.
-        let local_bytes = (all_bytes as f64 * (sizes.local_bytes / sizes.bytes.max(1) as f64).min(1.0)) as u64;
-        let traffic_bytes = sizes.crossing_entries * self.replay.least_value_bytes.unwrap_or(0).max(8) as u64;
-        Ok((traffic_bytes, all_bytes - local_bytes, local_bytes))
-    }
+/// Has `keep` keep a route with the slots at its two ends, and with lists for whoever replays it.
+pub fn retain(
+    rounds: &mut Rounds,
+    route: &Route,
+    [sources, targets]: [Ends<'_>; 2],
+    notes: Notes<'_>,
+    keep: &mut dyn FnMut(WriteRecord<'_>) -> Result<Layer>,
+) -> Result<Layer> {
+    prepare_to_retain(rounds, route, sources, targets)?;
+    let (size, is_empty) = (rounds.size(), route.passes.is_empty() && notes.lists.iter().all(|note| note.is_empty()));
+    let mut write =
+        |bytes: &mut _| if is_empty { Ok(()) } else { record::write(bytes, size, route, notes, sources, targets) };
+    rounds.all_or_fail("a `retain`", |_| keep(&mut write))
 }
 
 fn prepare_to_retain(rounds: &mut Rounds, route: &Route, sources: Ends<'_>, targets: Ends<'_>) -> Result<()> {

@@ -8,7 +8,7 @@ use std::ops::Range;
 use zerocopy::IntoBytes;
 
 use super::cursor::Cursor;
-use super::{Entries, Layers, record};
+use super::{Entries, Replays, record};
 use crate::error::require;
 use crate::limits::{BLOCK, PASS_UNITS};
 use crate::memory::{Budget, Buffer};
@@ -38,25 +38,24 @@ impl OpposedLayers {
         packed: &[u8],
         visit: &mut dyn FnMut(Entries<'_>),
     ) -> Result<()> {
-        let ((rounds, layers), route) = (world.as_parts(), &mut self.routes[0]);
+        let ((rounds, replays), route) = (world.as_parts(), &mut self.routes[0]);
         let [_, targets, _] = record::read(packed, rounds.size(), route, &mut Vec::new())?;
-        Cursor::new(packed, targets, 0, &mut layers.replay.blocks[0])
-            .take(route.arrived(), |entries, _| visit(entries));
+        Cursor::new(packed, targets, 0, &mut replays.blocks[0]).take(route.arrived(), |entries, _| visit(entries));
         Ok(())
     }
 
     /// Takes the first of two packed layers forward, and the second backward.
     pub fn replay<V: Value>(
         &mut self,
-        (layers, rounds): (&mut Layers, &mut Rounds),
+        (replays, rounds): (&mut Replays, &mut Rounds),
         ([first, second], label): ([&[u8]; 2], u64),
         gather: &mut dyn FnMut(Direction, Entries<'_>, &mut [V]),
         scatter: &mut dyn FnMut(Direction, Entries<'_>, &[V]),
     ) -> Result<()> {
         let Self { routes: [ahead, behind], joined, values } = self;
         let (round, kind) = (rounds.next_round()?, ValueKind::of::<V>(1));
-        layers.replay.note_kind(kind);
-        let [blocks, _] = &mut layers.replay.blocks;
+        replays.note_kind(kind);
+        let [blocks, _] = &mut replays.blocks;
         let [first_sources, first_targets, _] = record::read(first, rounds.size(), ahead, &mut Vec::new())?;
         let [second_sources, second_targets, _] = record::read(second, rounds.size(), behind, &mut Vec::new())?;
         let hops @ [there, back] = [only_hop(ahead)?, only_hop(behind)?];

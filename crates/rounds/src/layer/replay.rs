@@ -8,7 +8,7 @@ use zerocopy::IntoBytes;
 use super::cursor::{Blocks, Cursor};
 use super::list::EndList;
 use super::noted::Visitor;
-use super::{Arena, Entries, Layer, Layers, record};
+use super::{Entries, Layer, record};
 use crate::error::require;
 use crate::limits::BLOCK;
 use crate::memory::{Budget, Buffer, Reservation};
@@ -17,17 +17,18 @@ use crate::round::{Direction, Lanes, Rounds, Route, Stream, Value, ValueKind};
 use crate::{Rank, Result};
 
 /// The layer that is being replayed, unpacked as far as it needs to be.
-pub(crate) struct ReplayScratch {
+pub struct Replays {
     route: Route,
     notes: Vec<Vec<u32>>,
     notes_charge: Reservation,
     /// For the sources and the targets. Unboxed, they would be on the stack once for each move of a world.
     pub(super) blocks: [Box<Blocks>; 2],
     /// The narrowest value that any layer has carried, which is the fair size to weigh metadata against.
-    pub least_value_bytes: Option<usize>,
+    least_value_bytes: Option<usize>,
 }
 
-impl ReplayScratch {
+impl Replays {
+    /// Before the first.
     pub fn new(rank: u32, budget: &Budget) -> Self {
         Self {
             route: Route::new(rank, budget),
@@ -38,6 +39,11 @@ impl ReplayScratch {
         }
     }
 
+    /// The size of a value, to weigh the layers against.
+    pub fn value_bytes(&self) -> usize {
+        self.least_value_bytes.unwrap_or(0).max(8)
+    }
+
     pub(super) fn note_kind(&mut self, kind: ValueKind) {
         self.least_value_bytes = Some(kind.bytes.min(self.least_value_bytes.unwrap_or(usize::MAX)));
     }
@@ -46,10 +52,9 @@ impl ReplayScratch {
 /// A replay whose values have been gathered and are on their way. Do local work, then call [`finish`](Self::finish).
 #[must_use = "partners wait until the replay is finished"]
 pub struct Replay<'w, V> {
-    layers: &'w mut Layers,
+    replays: &'w mut Replays,
     rounds: &'w mut Rounds,
-    /// The layer's bytes, unless they are in the arena.
-    packed: Option<&'w [u8]>,
+    record: &'w [u8],
     unfinished: Unfinished,
     value: PhantomData<V>,
 }
@@ -66,12 +71,13 @@ pub struct Suspended<V> {
 impl<V> Suspended<V> {
     /// Takes the replay up again, on the world that began it and has done nothing since.
     pub fn resume(self, world: &mut impl Rank) -> Result<Replay<'_, V>> {
-        let (rounds, layers) = world.as_parts();
+        let rounds = world.as_rounds();
         require!(
             self.position == (rounds.round, rounds.links.exchanges),
             "the world was used before its replay was finished"
         );
-        Ok(Replay { layers, rounds, packed: None, unfinished: self.unfinished, value: PhantomData })
+        let (rounds, replays, record) = world.as_parts_at(self.unfinished.layer)?;
+        Ok(Replay { replays, rounds, record, unfinished: self.unfinished, value: PhantomData })
     }
 }
 
@@ -84,50 +90,39 @@ struct Unfinished {
     targets_from: usize,
 }
 
-impl Layers {
-    /// Unpacks a layer's route and notes.
-    pub fn prepare_replay<'w, V: Value>(
+impl Replays {
+    /// Unpacks the route and the notes of a layer's record. An engine that keeps the record itself says that it `is_packed`.
+    pub fn prepare<'w, V: Value>(
         &'w mut self,
         rounds: &'w mut Rounds,
-        layer: Layer,
+        (layer, record, is_packed): (Layer, &'w [u8], bool),
         direction: Direction,
         width: usize,
     ) -> Result<Replay<'w, V>> {
-        self.arena.go_to(layer);
-        self.prepare_replay_of(rounds, (layer, None), direction, width)
-    }
-
-    /// The same for a layer that may come with its bytes.
-    pub fn prepare_replay_of<'w, V: Value>(
-        &'w mut self,
-        rounds: &'w mut Rounds,
-        (layer, packed): (Layer, Option<&'w [u8]>),
-        direction: Direction,
-        width: usize,
-    ) -> Result<Replay<'w, V>> {
-        let unfinished = self.unpack(rounds, (layer, packed), direction, ValueKind::of::<V>(width), width)?;
+        let unfinished =
+            self.unpack(rounds, (layer, record, is_packed), direction, ValueKind::of::<V>(width), width)?;
         rounds.expect_same_type::<V>();
-        Ok(Replay { layers: self, rounds, packed, unfinished, value: PhantomData })
+        Ok(Replay { replays: self, rounds, record, unfinished, value: PhantomData })
     }
 
     fn unpack(
         &mut self,
         rounds: &mut Rounds,
-        (layer, packed): (Layer, Option<&[u8]>),
+        (layer, record, is_packed): (Layer, &[u8], bool),
         direction: Direction,
         kind: ValueKind,
         width: usize,
     ) -> Result<Unfinished> {
         let (round, size) = (rounds.next_round()?, rounds.size());
-        self.replay.note_kind(kind);
-        let ReplayScratch { route, notes, notes_charge, .. } = &mut self.replay;
-        let lists = record::read(record_of(&self.arena, layer, packed)?, size, route, notes)?;
+        self.note_kind(kind);
+        let Self { route, notes, notes_charge, .. } = self;
+        let lists = record::read(record, size, route, notes)?;
         let notes_bytes = notes.iter().map(|list| (size_of::<u32>() * list.capacity()) as u64).sum();
         if notes_bytes != notes_charge.bytes() {
             notes_charge.resize(notes_bytes)?;
         }
         rounds.mover.describe(direction, kind, round, layer.0);
-        if packed.is_some() && direction != Direction::Both {
+        if is_packed && direction != Direction::Both {
             rounds.mover.take_larger_buffer();
         }
         Ok(Unfinished {
@@ -137,10 +132,6 @@ impl Layers {
             targets_from: if direction == Direction::Both { route.sent() } else { 0 },
         })
     }
-}
-
-fn record_of<'a>(arena: &'a Arena, layer: Layer, packed: Option<&'a [u8]>) -> Result<&'a [u8]> {
-    packed.map_or_else(|| arena.record(layer), Ok)
 }
 
 impl<V: Value> Replay<'_, V> {
@@ -163,7 +154,7 @@ impl<V: Value> Replay<'_, V> {
     }
 
     pub(crate) fn notes(&self) -> &[Vec<u32>] {
-        &self.layers.replay.notes
+        &self.replays.notes
     }
 
     pub(crate) fn targets(&self) -> usize {
@@ -172,7 +163,7 @@ impl<V: Value> Replay<'_, V> {
 
     /// The extra list, from its entry `first` on.
     pub(crate) fn extra_slots<'a>(&'a self, first: usize, blocks: &'a mut Blocks) -> Result<Cursor<'a>> {
-        let (record, list) = (self.layers.arena.record(self.unfinished.layer)?, self.unfinished.lists[2]);
+        let (record, list) = (self.record, self.unfinished.lists[2]);
         let rest = list.blocks(record).nth(first / BLOCK).unwrap_or_default();
         let mut cursor = Cursor::new(record, rest, 0, blocks);
         cursor.take(first % BLOCK, |_, _| {});
@@ -181,15 +172,15 @@ impl<V: Value> Replay<'_, V> {
 
     /// Sets the values on their way. It takes the targets from the last run to the first if `is_reversed`.
     pub(crate) fn gather_in_order(self, is_reversed: bool, gather: Visitor<'_, V>) -> Result<Self> {
-        let Unfinished { layer, lists: [sources, targets, _], width, targets_from } = self.unfinished;
-        let (Layers { arena, replay, .. }, Rounds { mover, links, .. }) = (&mut *self.layers, &mut *self.rounds);
-        let ReplayScratch { route, notes, blocks: [blocks, _], .. } = replay;
+        let Unfinished { lists: [sources, targets, _], width, targets_from, .. } = self.unfinished;
+        let (replay, Rounds { mover, links, .. }) = (&mut *self.replays, &mut *self.rounds);
+        let Replays { route, notes, blocks: [blocks, _], .. } = replay;
         if route.passes.is_empty() {
             links.leave_round();
             return Ok(self);
         }
         mover.make_room(route)?;
-        let (record, bytes) = (record_of(arena, layer, self.packed)?, width * size_of::<V>());
+        let (record, bytes) = (self.record, width * size_of::<V>());
         if !mover.ahead.is_empty() {
             let mut sources = End { cursor: Cursor::new(record, sources, 0, blocks), width, notes };
             let mut rest = mover.ahead.view_mut::<V>();
@@ -220,13 +211,13 @@ impl<V: Value> Replay<'_, V> {
     }
 
     pub(crate) fn scatter(&mut self, scatter: Visitor<'_, V>) -> Result<()> {
-        let Unfinished { layer, lists: [sources, targets, _], width, targets_from } = self.unfinished;
-        let (Layers { arena, replay, .. }, Rounds { mover, links, .. }) = (&mut *self.layers, &mut *self.rounds);
-        let ReplayScratch { route, notes, blocks: [source_blocks, target_blocks], .. } = replay;
+        let Unfinished { lists: [sources, targets, _], width, targets_from, .. } = self.unfinished;
+        let (replay, Rounds { mover, links, .. }) = (&mut *self.replays, &mut *self.rounds);
+        let Replays { route, notes, blocks: [source_blocks, target_blocks], .. } = replay;
         if route.passes.is_empty() {
             return Ok(());
         }
-        let (record, bytes) = (record_of(arena, layer, self.packed)?, width * size_of::<V>());
+        let (record, bytes) = (self.record, width * size_of::<V>());
         let mut sources = End { cursor: Cursor::new(record, sources, 0, source_blocks), width, notes };
         let mut targets = End { cursor: Cursor::new(record, targets, targets_from, target_blocks), width, notes };
         mover.finish(links, route, &mut |mover, pass| {
@@ -250,7 +241,7 @@ impl<V: Value> Replay<'_, V> {
         mut gather: impl FnMut(Entries<'_>, &mut [V]),
         mut scatter: impl FnMut(Entries<'_>, &[V]),
     ) -> Result<()> {
-        let Some(stream) = self.rounds.mover.stream_by_turns(&self.rounds.links, &self.layers.replay.route) else {
+        let Some(stream) = self.rounds.mover.stream_by_turns(&self.rounds.links, &self.replays.route) else {
             return self.begin(gather)?.finish(scatter);
         };
         super::check_is_no_wave(self.unfinished.layer, self.notes())?;
@@ -260,10 +251,10 @@ impl<V: Value> Replay<'_, V> {
     }
 
     fn run_by_turns(self, stream: Stream, gather: Visitor<'_, V>, scatter: Visitor<'_, V>) -> Result<()> {
-        let Unfinished { layer, lists: [sources, targets, _], width, .. } = self.unfinished;
-        let (Layers { arena, replay, .. }, Rounds { mover, links, .. }) = (self.layers, self.rounds);
-        let ReplayScratch { route, notes, blocks: [source_blocks, target_blocks], .. } = replay;
-        let (record, bytes) = (record_of(arena, layer, self.packed)?, width * size_of::<V>());
+        let Unfinished { lists: [sources, targets, _], width, .. } = self.unfinished;
+        let (replay, Rounds { mover, links, .. }) = (self.replays, self.rounds);
+        let Replays { route, notes, blocks: [source_blocks, target_blocks], .. } = replay;
+        let (record, bytes) = (self.record, width * size_of::<V>());
         let sources = End { cursor: Cursor::new(record, sources, 0, source_blocks), width, notes };
         let targets = End { cursor: Cursor::new(record, targets, 0, target_blocks), width, notes };
         let is_forward = stream.direction == Direction::Forward;

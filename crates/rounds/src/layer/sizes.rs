@@ -23,7 +23,16 @@ impl LayerSizes {
         self.bytes
     }
 
-    /// `route` is scratch.
+    /// The bytes that cross in a replay of values of this size, those for routing, and those of local lists. All that holds
+    /// the layers beside their records takes `more_bytes`, which are shared out in proportion.
+    #[doc(hidden)]
+    pub fn traffic_routing_and_local(&self, value_bytes: usize, more_bytes: u64) -> (u64, u64, u64) {
+        let all_bytes = self.bytes + more_bytes;
+        let local_bytes = (all_bytes as f64 * (self.local_bytes / self.bytes.max(1) as f64).min(1.0)) as u64;
+        (self.crossing_entries * value_bytes as u64, all_bytes - local_bytes, local_bytes)
+    }
+
+    /// `route` is scratch, and is left as the layer's.
     #[doc(hidden)]
     pub fn of(bytes: &[u8], size: u32, route: &mut Route) -> Result<Self> {
         let lists = record::read(bytes, size, route, &mut Vec::new())?;

@@ -233,6 +233,10 @@ impl Reservation {
         }
     }
 
+    pub(crate) fn purpose(&self) -> &'static str {
+        self.purpose
+    }
+
     pub(crate) fn budget(&self) -> &Budget {
         &self.budget
     }

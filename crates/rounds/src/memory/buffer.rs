@@ -194,6 +194,17 @@ impl<T: Plain> Buffer<T> {
         (other.len, other.room.paid_len) = (0, paid_bytes[0] / size_of::<U>());
     }
 
+    /// Moves the contents to a buffer on an unlimited account, with no copy.
+    #[doc(hidden)]
+    pub fn move_to(&mut self, unlimited: &Budget) -> Self {
+        let empty = Self::named(self.room.charge.budget(), self.room.charge.purpose());
+        let mut moved = std::mem::replace(self, empty);
+        moved.shrink_to_fit();
+        moved.room.take_back_idle();
+        moved.room.charge = unlimited.reserve(moved.charged_bytes()).expect("it refuses nothing");
+        moved
+    }
+
     /// Empties the buffer, and returns all of its memory.
     pub fn release(&mut self) {
         self.clear();

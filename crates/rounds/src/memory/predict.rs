@@ -12,7 +12,7 @@ use super::shelved::room_to_borrow;
 use crate::hops::Hops;
 use crate::limits::{
     ARRIVING_BYTES, BLOCK, FRAME_STATE_BYTES, HUGE_FROM_START_BYTES, HUGE_WHEN_GROWN_BYTES, JOURNAL_CHUNK_BYTES,
-    PASS_UNITS, ROUTER_COPIES, WINDOW_UNITS, quota_units, units,
+    LAYER_STRING_BYTES, PASS_UNITS, ROUTER_COPIES, WINDOW_UNITS, quota_units, units, volume_bytes,
 };
 
 /// The code, stack and fixed tables of a statically linked rank, whose code is mapped a page at a time.
@@ -215,31 +215,53 @@ impl fmt::Display for Prediction {
 }
 
 impl Sizes {
-    /// The need at P processes.
+    /// The need at P processes, with all layers in memory.
     pub fn predict(&self, processes: u32) -> Prediction {
+        self.predict_with_disk(processes, false)
+    }
+
+    /// The same for a job that may have a disk, to which its layers go when the budget is short.
+    pub fn predict_with_disk(&self, processes: u32, has_disk: bool) -> Prediction {
         let keys = Prediction::fullest_share(self.keys, processes);
         let (state, layers) =
             (keys.saturating_mul(self.bytes_per_key), self.layer_bytes(processes, self.fullest_entries(processes)));
+        let [all_layers, few_layers] = self.layers_in_memory(processes, layers);
+        let shelves = (has_disk && few_layers < all_layers / 2).then(|| all_layers - few_layers);
+        let typical_layers =
+            self.without_skew().layer_bytes(processes, Prediction::fullest_share(self.entries, processes));
         let mut parts = [
             ("process", (process_bytes() + address_bytes(processes)).saturating_add(self.fixed_bytes)),
             (RINGS, shared_bytes(processes) as u64),
             ("keys and values", Prediction::grown(state)),
-            ("layers", Prediction::grown(layers)),
+            ("layers", all_layers - shelves.unwrap_or(0)),
             (Prediction::ROUNDS, self.round_bytes(processes)),
         ];
         parts[0].1 += parts.iter().fold(STARTING_BYTES, |rest, (_, bytes)| rest.saturating_sub(*bytes));
         Prediction {
-            shelves: None,
+            shelves: shelves.map(|more_memory_bytes| ShelfNeed {
+                disk_bytes: typical_layers.saturating_mul(processes.into()),
+                more_memory_bytes,
+            }),
             parts: parts.into_iter().map(|(name, bytes)| (name.to_owned(), bytes)).collect(),
-            disk_bytes: state
-                .saturating_add(
-                    self.without_skew().layer_bytes(processes, Prediction::fullest_share(self.entries, processes)),
-                )
-                .saturating_mul(u64::from(processes)),
+            disk_bytes: state.saturating_add(typical_layers).saturating_mul(processes.into()),
             links: links(processes),
             // Past half of what an image rewrites, the journal gives way to one.
             journal_bytes: Some(state / 2),
         }
+    }
+
+    /// What layers of so many bytes take on their shelf: if all are in memory, and if only the newest and those at hand are.
+    fn layers_in_memory(&self, processes: u32, bytes: u64) -> [u64; 2] {
+        let round = Self { layers: 1, entries: self.largest_round, ..self.clone() };
+        let largest = round.layer_bytes(processes, round.fullest_entries(processes)).max(bytes / self.layers.max(1));
+        let (filled, index) = (volume_bytes(bytes) + LAYER_STRING_BYTES as u64, bytes / 256);
+        // Each volume leaves half of its last page unused, and the newest may be empty.
+        let page_ends =
+            Prediction::page_ends_bytes((bytes / filled.max(largest)).saturating_add(bytes.min(32 << 20) >> 17)) / 2;
+        let huge_end = Prediction::grown(largest) - largest;
+        let all = [index, page_ends, filled.min(bytes), huge_end].into_iter().fold(bytes, u64::saturating_add);
+        // A replay may be reading one volume while the solver opens a layer in another.
+        [all, filled.saturating_add(largest).saturating_mul(3).saturating_add(index + huge_end)]
     }
 
     /// Skew burdens a few ranks, and adds nothing to the total.

@@ -1,6 +1,6 @@
 //! What a job will need: the most of what it needs to load, to build and to evaluate.
 
-use hashferry::{Entries, Prediction, Sizes, Traffic};
+use hashferry::{Entries, Prediction, ShelfNeed, Sizes, Traffic};
 
 use super::build::has_sparse_index;
 use super::held::HotSends;
@@ -44,13 +44,13 @@ const CODE_BYTES: u64 = 384 << 10;
 /// Rounds are allowed all of their buffers at their largest at once. One part in so many of that serves for the code.
 const SPARE_ROUND_PARTS: u64 = 4;
 
-/// The need of the worst process at any P, from the job's fields alone.
-pub fn plan(job: &SyntheticJob) -> impl Fn(u32) -> Prediction + use<> {
+/// The need of the worst process at any P, from the job's fields alone, without or with a disk for its layers.
+pub fn plan(job: &SyntheticJob) -> impl Fn(u32, bool) -> Prediction + use<> {
     let (sends, job) = (Sends::of(job), *job);
-    move |processes| {
+    move |processes, has_disk| {
         let job = &job;
         let mut phases = vec![sorting(job, processes), loading(job, processes)];
-        phases.extend(building_and_evaluating(job, &sends, processes));
+        phases.extend(building_and_evaluating(job, &sends, processes, has_disk));
         for phase in &mut phases {
             phase.parts[0].1 += CODE_BYTES.saturating_sub(phase.part_bytes(Prediction::ROUNDS) / SPARE_ROUND_PARTS);
         }
@@ -58,9 +58,20 @@ pub fn plan(job: &SyntheticJob) -> impl Fn(u32) -> Prediction + use<> {
         let (disk_bytes, links) = (most(|phase| phase.disk_bytes), most(|phase| phase.links));
         // An image rewrites only the values, and only during an evaluation, which may not be the largest phase.
         let with_journal = phases[3].peak_bytes().saturating_add(4 * Prediction::fullest_share(job.terms, processes));
+        let in_memory =
+            most(|phase| phase.peak_bytes().saturating_add(phase.shelves.map_or(0, |it| it.more_memory_bytes)));
+        let more_memory_bytes = in_memory - most(Prediction::peak_bytes);
+        let shelves =
+            phases[3].shelves.filter(|_| more_memory_bytes > 0).map(|need| ShelfNeed { more_memory_bytes, ..need });
         let mut worst = phases.into_iter().max_by_key(Prediction::peak_bytes).expect("there are four");
         worst.parts.retain(|&(_, bytes)| bytes > 0);
-        Prediction { disk_bytes, links, journal_bytes: Some(with_journal.saturating_sub(worst.peak_bytes())), ..worst }
+        Prediction {
+            disk_bytes,
+            links,
+            shelves,
+            journal_bytes: Some(with_journal.saturating_sub(worst.peak_bytes())),
+            ..worst
+        }
     }
 }
 
@@ -100,12 +111,6 @@ fn staying_below(terms: u64, shift: u64) -> u64 {
     blocks.map(|bit| terms.saturating_sub(((terms >> bit ^ 1) ^ shift >> bit) << bit).min(1 << bit)).sum()
 }
 
-fn with_part(sizes: &Sizes, processes: u32, name: &str, bytes: u64) -> Prediction {
-    let mut prediction = sizes.predict(processes);
-    prediction.parts.push((name.to_owned(), bytes));
-    prediction
-}
-
 fn loading(job: &SyntheticJob, processes: u32) -> Prediction {
     let size = u64::from(processes);
     let largest_round = job.terms.min(chunk_terms(job.terms.div_ceil(size)) * size);
@@ -116,14 +121,16 @@ fn sorting(job: &SyntheticJob, processes: u32) -> Prediction {
     let keys = Prediction::fullest_share(job.terms, processes);
     // A second copy of the keys, or, once the first has gone, a bucket's keys, phases and counters.
     let bytes = (8 * keys).max(12 * keys.min(BUCKET_KEYS as u64) + 8 * keys.min(BUCKET_KEYS as u64));
-    with_part(&Sizes { keys: job.terms, bytes_per_key: 8, ..Sizes::default() }, processes, "sorting", bytes)
+    let mut prediction = Sizes { keys: job.terms, bytes_per_key: 8, ..Sizes::default() }.predict(processes);
+    prediction.parts.push(("sorting".to_owned(), bytes));
+    prediction
 }
 
 fn layers_per_wave(job: &SyntheticJob, processes: u32) -> u64 {
     schedule(job, processes).layers_per_wave.min(job.layers).max(1)
 }
 
-fn building_and_evaluating(job: &SyntheticJob, sends: &Sends, processes: u32) -> [Prediction; 2] {
+fn building_and_evaluating(job: &SyntheticJob, sends: &Sends, processes: u32, has_disk: bool) -> [Prediction; 2] {
     let share = |total: f64| Prediction::fullest_share(total as u64, processes) as f64;
     let (steps, schedule) = (layers_per_wave(job, processes), schedule(job, processes));
     let defers = schedule.waiting_bytes(0, 8) > 0;
@@ -184,8 +191,8 @@ fn building_and_evaluating(job: &SyntheticJob, sends: &Sends, processes: u32) ->
     // A wave's hot records are charged for both ends of a round, though they only arrive. That leaves room to hold as many.
     let held = (sends.hot.most_held(processes, steps, sends.mean) - together * hot / f64::from(processes)).max(0.0);
     let held = ("held writes".to_owned(), (HELD_BYTES * held) as u64);
-    let mut phases =
-        [with_part(&building, processes, "scheduling", (scheduling + dropped) as u64), evaluating.predict(processes)];
+    let mut phases = [building, evaluating].map(|sizes| sizes.predict_with_disk(processes, has_disk));
+    phases[0].parts.push(("scheduling".to_owned(), (scheduling + dropped) as u64));
     phases.iter_mut().for_each(|phase| phase.parts.extend([logs.clone(), held.clone()]));
     phases
 }

@@ -1,5 +1,7 @@
 //! A job whose plan is most of its memory gives the same bits wherever that lies, and whatever happens to the disk.
 
+mod layers;
+
 use std::fs;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;

@@ -188,7 +188,10 @@ fn finish_with_a_slow_rank(mut run: Running, rank: u32) -> Value {
 #[test]
 fn the_smallest_budget_holds_with_hot_keys_and_a_slow_receiver() {
     let scratch = Scratch::new();
-    let budget_bytes = planned_bytes(&scratch, &synthetic("zipf", 2_000_000, 400, 40), "-n 20");
+    scratch.write("job.json", synthetic("zipf", 2_000_000, 400, 40).to_string());
+    // A plan that fits counts all layers, though they could go to the disk.
+    let plan: Value = scratch.run("plan job.json -n 20 --memory 3MiB --json").expect(3, &[]).stdout.parse().unwrap();
+    let budget_bytes = plan["peak_rss_bytes"].as_u64().unwrap();
     let command = |bytes: u64| format!("solve job.json -n 20 --json --memory {bytes}");
     scratch.run(&command(budget_bytes - 1)).expect(3, &["does not fit"]);
     // Rank 17 owns key 0, the hottest.
