@@ -54,4 +54,6 @@ fn each_call_of_a_pairing_works_or_is_refused_and_resumes() {
         let (status, log) = fail(launch(&format!("run -n 3 --dir {way} --resize"), folder.path(), &program).arg(way));
         assert!(status == 2 && log.contains("and so is a pairing"), "{log}");
     }
+    let (_, log) = fail(launch("test-resume -n 2 --every 5", folder.path(), &program).arg("forgetful"));
+    assert!(log.contains("the pairing \"called\" was never saved"), "{log}");
 }

@@ -1,5 +1,6 @@
 // A value walks from key 0 through 70 pairs, on a pairing and on one with a kernel that does the same rotations. The
-// argument says whether they are "declared", or saved at the program's "own" safe points.
+// argument says whether they are "declared", or saved at the program's "own" safe points, where a "forgetful" one
+// leaves one out.
 #include <cmath>
 #include <hashferry.hpp>
 
@@ -104,7 +105,8 @@ int main(int, char** arguments) {
         } else {
             pairing.restore("pairs"), called.restore("called");
             const hf_region regions[] = {pairing.region("pairs"), called.region("called")};
-            while (walk.work()) hf::check(hf_safe_point(world.get(), regions, 2, nullptr, nullptr));
+            const size_t named = arguments[1] == std::string("forgetful") ? 1 : 2;
+            while (walk.work()) hf::check(hf_safe_point(world.get(), regions, named, nullptr, nullptr));
             hf::check(hf_commit(world.get(), regions, 2, nullptr, nullptr));
         }
         if (world.rank() == 0) world.publish("right");

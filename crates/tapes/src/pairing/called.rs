@@ -17,7 +17,7 @@ use super::latest::SlotKeys;
 use super::limits::BLOCK_TERMS;
 use super::passes::{Passes, Position};
 use super::visits::ReadEnds;
-use super::work::{Work, scope, show_ends};
+use super::work::{Work, saved_head, scope, show_ends};
 use crate::check_was_empty;
 use crate::reel::Reel;
 
@@ -350,7 +350,7 @@ impl<V: Value> KernelPairing<V> {
         if world.inherited_size().is_some() {
             return check_was_empty(world, name, |head: KernelHead| head.layers);
         }
-        let Some(head) = world.saved().value::<KernelHead>(name)? else { return Ok(()) };
+        let Some(head) = saved_head::<KernelHead>(world, name)? else { return Ok(()) };
         self.take_form(name, head.form)?;
         self.head = head;
         engine::within(world, &scope(name), |world| {

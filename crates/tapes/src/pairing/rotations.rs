@@ -17,7 +17,7 @@ use super::cut::first_gates;
 use super::filing::{Unfiled, check_slots};
 use super::latest::SlotKeys;
 use super::limits::{LEAST_VALUE_TOLERANCE, VALUE_TOLERANCE};
-use super::work::{Work, reach_ports, scope, show_ends};
+use super::work::{Work, reach_ports, saved_head, scope, show_ends};
 use crate::check_was_empty;
 use crate::reel::Reel;
 
@@ -357,7 +357,7 @@ impl Pairing {
         if world.inherited_size().is_some() {
             return check_was_empty(world, name, |head: Head| head.layers.min(1) as u32);
         }
-        let Some(head) = world.saved().value::<Head>(name)? else { return Ok(()) };
+        let Some(head) = saved_head::<Head>(world, name)? else { return Ok(()) };
         if head.digest != self.head.digest {
             return Err(Error::Input(format!("{name:?} was saved with another circuit; the folder is unchanged")));
         }

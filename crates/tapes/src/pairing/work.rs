@@ -5,6 +5,7 @@ use hashferry_core::engine::{self, require};
 use hashferry_core::{Buffer, Combine, Layer, OpenLayer, Records, Result, Route, Save, World, first_hash};
 use hashferry_replay::plan::Plan;
 use hashferry_replay::{Port, Prune, Rules};
+use serde::de::DeserializeOwned;
 
 use super::filing::Filing;
 use super::latest::SlotKeys;
@@ -19,6 +20,13 @@ pub enum Work {
 /// The regions of a pairing's work are within this.
 pub fn scope(name: &str) -> String {
     format!("{name}: ")
+}
+
+/// There is none only in a new job. A solver that went on with an empty pairing would meet errors that do not name the cause.
+pub fn saved_head<H: DeserializeOwned>(world: &mut World, name: &str) -> Result<Option<H>> {
+    let head = world.saved().value(name)?;
+    require!(head.is_some() || !world.is_resumed(), "the pairing {name:?} was never saved; name it at each safe point");
+    Ok(head)
 }
 
 impl Work {
