@@ -7,7 +7,7 @@ pub enum Rules<'a> {
     OfAlgebra(&'a mut dyn Algebra),
     /// Rotations. The plan has the outputs' [ports](Port) in place of their worths.
     Rotations,
-    /// The same for a solver's own arithmetic. Its blocks are [others](super::called).
+    /// The same for a solver's own arithmetic. Its blocks have levels in place of runs of gates.
     Called(Called<'a>),
 }
 
