@@ -22,7 +22,10 @@ fn main() -> io::Result<()> {
         return Ok(());
     }
     let folder = PathBuf::from(env::var_os("OUT_DIR").expect("cargo sets it"));
-    order_code(&folder)?;
+    // Ordering takes the linker over a minute there. Cargo shows a profile's name only in its folder.
+    if !folder.ancestors().nth(3).is_some_and(|profile| profile.ends_with("quick")) {
+        order_code(&folder)?;
+    }
     // Red Hat's systems do not install the archives by default.
     if !ARCHIVES.into_iter().all(is_installed) {
         println!("cargo::warning=without a static C library (glibc-static), each rank takes about 1 MiB more");
