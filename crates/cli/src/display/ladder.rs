@@ -54,7 +54,10 @@ impl Report for Fitted {
         table.row("min_coefficient", format_args!("{:e}, the finest that {why}", self.min_coefficient));
         for rung in &self.ladder {
             let value = rung.estimated.as_ref().and_then(|estimated| estimated.of_value(rung.value, rung.value_error));
-            let (value, terms) = (value.unwrap_or_else(|| with_error(rung.value, rung.value_error)), Count(rung.terms));
+            let doubt =
+                if rung.estimated.as_ref().is_some_and(Estimated::has_not_converged) { " (not converged)" } else { "" };
+            let (value, terms) =
+                (value.unwrap_or_else(|| with_error(rung.value, rung.value_error) + doubt), Count(rung.terms));
             table.row(
                 format_args!("  {:.2e}", rung.min_coefficient),
                 format_args!("value {value}, {terms} terms, {:.3} s", rung.seconds),

@@ -74,6 +74,10 @@ impl Estimated {
         Self { value_estimated_error: error, gradient_estimated_error, verdict: verdict.name() }
     }
 
+    pub(super) fn has_not_converged(&self) -> bool {
+        self.verdict == Verdict::NotConverged.name()
+    }
+
     /// A value with this estimate. There is nothing unless that is the verdict.
     pub(super) fn of_value(&self, value: f64, bound: Option<f64>) -> Option<String> {
         let error = self.value_estimated_error.filter(|_| self.verdict == Verdict::Estimated.name())?;
@@ -185,7 +189,7 @@ impl fmt::Display for Pauli {
         let error = self.value_error.filter(|&error| !is_unknown || error < self.value.abs());
         let estimated = self.estimated.as_ref();
         let doubt = match estimated.map(|estimated| estimated.verdict) {
-            Some(verdict) if verdict == Verdict::NotConverged.name() => " (not converged)",
+            _ if estimated.is_some_and(Estimated::has_not_converged) => " (not converged)",
             Some(verdict) if verdict == Verdict::Strayed.name() && !is_stale(self.growth) => " (strayed)",
             _ if is_unknown => " (accuracy unknown)",
             _ => "",

@@ -99,20 +99,35 @@ fn drawn_jobs_are_nearly_all_within_their_estimates_and_no_estimate_exceeds_the_
     assert!(wrong > 40 && 20 * missed.len() <= wrong, "{missed:?} of {wrong}");
 }
 
-/// No product state resembles the twisted one, and the values of three cut-offs in a row are all too low.
+/// The estimate and the true error at each cut-off. No product state resembles the twisted one.
+fn twisting_echo(qubits: usize, [twist, turn]: [f64; 2], cut_offs: [f64; 2]) -> [(Option<f64>, f64); 2] {
+    let bonds = |angle: f64| {
+        let strings = (0..qubits).flat_map(|a| (a + 1..qubits).map(move |b| format!("X{a} X{b}")));
+        strings.map(move |pauli| json!({"pauli": pauli, "angle": angle}))
+    };
+    let turns = (0..qubits).map(|qubit| json!({"pauli": format!("Y{qubit}"), "angle": turn}));
+    let file = json!({
+        "kind": "pauli", "qubits": qubits, "observable": [{"pauli": "Z0", "coefficient": 1}], "gradient": false,
+        "gates": Vec::from_iter(bonds(twist).chain(turns).chain(bonds(-twist))), "estimate": true,
+    });
+    cut_offs.map(|cut_off| {
+        let (estimate, _, distance) = estimates(&with(file.clone(), json!({"min_coefficient": cut_off})), 2)[0];
+        (estimate.error, distance)
+    })
+}
+
 #[test]
 fn a_twisting_echo_is_within_its_estimate() {
-    let twist = |angle: f64| {
-        let bonds = (0..14).flat_map(|a| (0..a).map(move |b| format!("X{a} X{b}")));
-        bonds.map(move |pauli| json!({"pauli": pauli, "angle": angle}))
-    };
-    let turns = (0..14).map(|qubit| json!({"pauli": format!("Y{qubit}"), "angle": 0.1}));
-    let file = json!({
-        "kind": "pauli", "qubits": 14, "observable": [{"pauli": "Z0", "coefficient": 1}], "gradient": false,
-        "gates": Vec::from_iter(twist(0.25).chain(turns).chain(twist(-0.25))), "estimate": true,
-    });
-    for cut_off in [2e-4, 5e-5] {
-        let (estimate, _, distance) = estimates(&with(file.clone(), json!({"min_coefficient": cut_off})), 2)[0];
-        assert!(distance > 0.005 && estimate.error.is_none_or(|error| error > distance), "{estimate:?} for {distance}");
+    for (error, distance) in twisting_echo(14, [0.25, 0.1], [2e-4, 5e-5]) {
+        assert!(distance > 0.005 && error > Some(distance), "{error:?} for {distance}");
+    }
+}
+
+/// See `journal/an-error-that-can-be-printed.md`.
+#[test]
+#[should_panic = "the estimate is too small"]
+fn known_issue_every_twisting_echo_is() {
+    for (error, distance) in twisting_echo(16, [0.10714, 0.06391], [4f64.powi(-10), 4f64.powi(-11)]) {
+        assert!(error.is_none_or(|error| error > distance), "the estimate is too small: {error:?} for {distance}");
     }
 }
