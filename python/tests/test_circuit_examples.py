@@ -1,4 +1,4 @@
-"""The examples that plot."""
+"""The examples of circuits."""
 
 import re
 import subprocess
@@ -21,6 +21,14 @@ def test_the_molecule_comes_within_chemical_accuracy(tmp_path: Path) -> None:
     pytest.importorskip("openfermion")
     start, optimised, exact = printed_numbers("molecule.py", tmp_path / "energy.png")
     assert abs(optimised - exact) < 1.6e-3 < start - exact
+
+
+def test_adapt_comes_within_chemical_accuracy() -> None:
+    pytest.importorskip("pyscf")
+    words = [sys.executable, ROOT / "examples/python/adapt.py", "4"]
+    printed = subprocess.run(words, capture_output=True, text=True, check=True).stdout
+    start, adapted, exact = map(float, re.findall(r"-\d\.\d+", printed.splitlines()[-1]))
+    assert 0 < adapted - exact < 1.6e-3 < start - exact
 
 
 def test_the_magnetisation_decays_at_every_cut_off(tmp_path: Path) -> None:

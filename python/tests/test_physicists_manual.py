@@ -27,5 +27,8 @@ def test_the_snippets_agree_on_their_quench(tmp_path: Path, monkeypatch: pytest.
     assert names["profile"].term_values_error.max() < 1e-3
     assert abs(first.value) > abs(names["damped"][0]) > abs(names["damped"][2])
     assert names["spread"].weights_of_last.sum(axis=1) == pytest.approx([1] * 10, abs=1e-6)
-    assert names["best"].is_converged
+    assert names["best"].is_converged and names["finest"].is_converged
+    assert abs(first.value - names["finest"].value) < names["judged"].value_estimated_error < first.value_error / 10
+    assert names["checked"].value == pytest.approx(names["best"].value, abs=1e-3)
+    assert names["adapted"].value == pytest.approx(names["ground"].value, abs=1e-4)
     assert names["ground"].value == pytest.approx(2 - math.sqrt(8), abs=1e-4)
