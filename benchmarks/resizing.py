@@ -15,7 +15,6 @@ import os
 import re
 import resource
 import signal
-import statistics
 import subprocess
 import sys
 import tempfile
@@ -84,13 +83,13 @@ def agree(resized: Result, new: Result) -> bool:
 
 
 def evaluation_seconds(result: Result) -> float:
-    return float(statistics.median(result["seconds"]["evaluations"]))
+    return float(min(result["seconds"]["evaluations"]))
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("program")
-    parser.add_argument("job", help="a job file; give it several points, to time evaluations")
+    parser.add_argument("job", help="a job file; give it three points, to time evaluations that share no pass")
     parser.add_argument("sizes", type=int, nargs=2, help="the old P and the new one")
     parser.add_argument("seconds", type=float, help="when to stop the old job")
     parser.add_argument("--repeats", type=int, default=3)

@@ -1,7 +1,8 @@
 //! The ids that the old ranks' visits have after a resize.
 //!
 //! A string of the record moves whole, so one entry of a *directory* serves all of its visits. If the directories of all old
-//! ranks are small, every rank has them. Otherwise each lies on the rank with that old rank's number, and the others ask there.
+//! ranks are small, every rank has them. Otherwise each rank has one, and is asked for it. The ranks form *teams* of as
+//! many as there were before, so that each team has all directories and the questions are spread evenly.
 
 use hashferry_core::{Budget, Buffer, PostOptions, Result, World};
 use hashferry_packed::bits::{Six, from_six, set_bits, to_six, width_of};
@@ -92,6 +93,9 @@ impl Directories {
 
 /// The questions of one pass.
 struct Inquiry {
+    teams: u32,
+    /// The first rank of the one that this rank asks.
+    team_start: u32,
     /// This rank's: the old rank and the number of each.
     own: Buffer<[u32; 2]>,
     /// Those that have come here, in order of source, and the replies to them.
@@ -126,10 +130,17 @@ impl Renumbering {
             (Directories::new(&budget, &all, size)?, None, SHARED_IDS)
         } else {
             let (replies, answers) = (Buffer::new(&budget), Buffer::new(&budget));
-            let inquiry = Inquiry { own: Buffer::new(&budget), asked: Buffer::new(&budget), replies, answers };
-            // The few ranks with a directory answer for all.
-            let most_ids = room_bytes / QUESTION_BYTES * old_size as usize / size as usize;
-            (Directories::new(&budget, &[own], size)?, Some(inquiry), most_ids.max(LEAST_ASKED_IDS))
+            let (teams, asked) = (size / old_size, Buffer::new(&budget));
+            let team_start = world.rank() % teams * old_size;
+            let inquiry = Inquiry { teams, team_start, own: Buffer::new(&budget), asked, replies, answers };
+            let (holders, mut held) = (holders(world.rank(), old_size, teams), [0; 2]);
+            let lanes = holders.take(if world.rank() < old_size { teams as usize } else { 0 });
+            posting::send(world, lanes.map(|rank| (rank, own.as_bytes())), posting::even(false), |_, lane| {
+                FromBytes::read_from_bytes(lane).map(|sizes| held = sizes).map_err(|_| malformed())
+            })?;
+            // The last few ranks are in no team, and the others answer for them.
+            let most_ids = room_bytes / QUESTION_BYTES * (teams * old_size) as usize / size as usize;
+            (Directories::new(&budget, &[held], size)?, Some(inquiry), most_ids.max(LEAST_ASKED_IDS))
         };
         Ok(Self { old: Ids::new(0, old_size), directories, inquiry, most_ids, largest_id: 0 })
     }
@@ -142,9 +153,15 @@ impl Renumbering {
             <[Arrival]>::ref_from_bytes(lane).ok().and_then(|all| all.iter().try_for_each(add)).ok_or_else(malformed)
         };
         let (options, ranks) = (PostOptions { maxima: &[rider], ..posting::even(false) }, 0..world.size());
-        let sent = match is_shared {
-            true => posting::send(world, ranks.map(|rank| (rank, arrivals.as_bytes())), options, receive),
-            false => posting::send(world, arrivals.iter().map(|one| (one.old_rank, one.as_bytes())), options, receive),
+        let sent = match self.inquiry {
+            None => posting::send(world, ranks.map(|rank| (rank, arrivals.as_bytes())), options, receive),
+            Some(Inquiry { teams, .. }) => {
+                let old_size = self.old.size;
+                let copies = arrivals
+                    .iter()
+                    .flat_map(|one| holders(one.old_rank, old_size, teams).map(|rank| (rank, one.as_bytes())));
+                posting::send(world, copies, options, receive)
+            }
         };
         sent.map(|(_, largest)| largest)
     }
@@ -155,9 +172,10 @@ impl Renumbering {
             look_up(&self.directories, self.old, ids);
             return Ok(has_more);
         };
-        let Inquiry { own, asked, replies, answers } = inquiry;
+        let Inquiry { team_start, own, asked, replies, answers, .. } = inquiry;
         list_questions(self.old, ids, own)?;
-        let (questions, mut askers) = (own.iter().map(|[rank, number]| (*rank, number.as_bytes())), Vec::new());
+        let (questions, mut askers) =
+            (own.iter().map(|[rank, number]| (*team_start + rank, number.as_bytes())), Vec::new());
         asked.clear();
         let (has_more, _) =
             posting::send(world, questions, PostOptions { has_more, ..Default::default() }, |source, lane| {
@@ -171,7 +189,7 @@ impl Renumbering {
         answers.clear();
         // A rank gets no more than it has asked for.
         posting::send(world, lanes, posting::even(false), |source, lane| {
-            *starts.get_mut(source as usize).ok_or_else(malformed)? = answers.len() as u32;
+            *starts.get_mut(source.wrapping_sub(*team_start) as usize).ok_or_else(malformed)? = answers.len() as u32;
             posting::append(answers, lane).map(drop)
         })?;
         if answers.len() != own.len() {
@@ -180,6 +198,11 @@ impl Renumbering {
         take_answers(own, answers, &mut starts, ids);
         Ok(has_more)
     }
+}
+
+/// The ranks that have an old rank's directory.
+fn holders(old_rank: u32, old_size: u32, teams: u32) -> impl Iterator<Item = u32> + Clone {
+    (0..teams).map(move |team| team * old_size + old_rank)
 }
 
 /// With no question to ask, a few ids at a time stay in the cache.
@@ -249,7 +272,7 @@ proptest::proptest! {
     #[test]
     fn every_visit_gets_the_id_of_its_place_in_its_string(
         strings in proptest::collection::vec((proptest::prop_oneof![9 => 0..1u32, 1 => 0..1u32 << 26], 1..300u32), 1..40),
-        (old_size, more, is_shared) in (1..4u32, 1..4u32, proptest::bool::ANY),
+        (old_size, more, is_shared) in (1..4u32, 1..7u32, proptest::bool::ANY),
     ) {
         let size = old_size + more;
         let (mut arrivals, mut start) = (Vec::new(), 0);

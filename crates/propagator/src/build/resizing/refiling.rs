@@ -136,8 +136,8 @@ fn refile(
     pass_bytes: usize,
 ) -> Result<()> {
     let (rank, fields, mut counts) = (world.rank(), Fields::of(from), vec![0u64; world.size() as usize]);
-    let (weight, mut expected) = (u64::from(old.slices), 0);
-    old.sample(fields, |term| counts[to.take_over(from, rank, term.rest).0 as usize] += weight)?;
+    let mut expected = 0;
+    old.sample(fields, |term, weight| counts[to.take_over(from, rank, term.rest).0 as usize] += weight)?;
     let lanes = (0..).zip(&counts).filter(|(_, count)| **count > 0).map(|(owner, count)| (owner, count.as_bytes()));
     posting::send(world, lanes, posting::even(false), |_, lane| {
         u64::read_from_bytes(lane).map(|count| expected += count).map_err(|_| malformed())

@@ -17,7 +17,7 @@ pub struct OldZeros {
     /// The table at some cut, and what a later one has added to that.
     saved: (Shape, OldArray),
     later: Option<(OldShelf, OldArray, Filings)>,
-    pub slices: u32,
+    slices: u32,
     slices_read: u32,
     /// The slice at hand, as a table whose hashes lack their first bits. Those are `top`.
     shape: Shape,
@@ -83,14 +83,16 @@ impl OldZeros {
         reader.set(&self.shape, &mut self.bytes, buckets, |first, into| filings.read(first, into))
     }
 
-    /// Shows the terms of the first slice, which stand for the others. They are still to be taken.
-    pub fn sample(&mut self, fields: Fields, mut show: impl FnMut(&Delivered)) -> Result<()> {
+    /// Shows the terms of the first few buckets, each with the number that it stands for. They are still to be taken.
+    pub fn sample(&mut self, fields: Fields, mut show: impl FnMut(&Delivered, u64)) -> Result<()> {
         if self.slices > 0 {
             self.read_slice()?;
         }
         let mut room = [Delivered::default(); MOST_SLOTS];
-        (0..self.slice_buckets())
-            .for_each(|bucket| filed_terms(self, bucket, fields, &mut room).iter().for_each(&mut show));
+        let weight = self.shape.buckets.div_ceil(NEIGHBOURS).into();
+        for bucket in 0..self.shape.buckets.min(NEIGHBOURS) {
+            filed_terms(self, bucket, fields, &mut room).iter().for_each(|term| show(term, weight));
+        }
         Ok(())
     }
 
