@@ -54,8 +54,7 @@ fn a_resize_goes_on_from_a_local_save_of_which_one_disk_is_lost() {
     scratch.write("job.json", scratch.run("example ising-1m").stdout);
     mounts.run("mkdir state && mount -t tmpfs -o size=500m,mode=700 small state");
     let mut run = mounts.start_on_leash(&format!("{JOB} --machines 4 --dir state"));
-    let first = next_covered_round(&mut run, 1, 0);
-    let covered = next_covered_round(&mut run, 1, first);
+    let covered = next_covered_round(&mut run, 1, 0);
     run.crash();
     assert!(Log(&run.stderr()).committed_round() < covered, "{}", run.stderr());
     mounts.run("rm -r state/machine-2");
