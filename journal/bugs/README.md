@@ -429,6 +429,7 @@ so the code and tests that they name may be gone.
 - [A returning host's newer `provisional` file dropped a resize's saved work](B6-a-returning-host-drops-a-resizes-work.md)
 - [An upgraded folder was admitted on a new job's count](B-an-upgraded-folder-was-admitted-on-a-new-jobs-count.md)
 - [A resize needed more memory than a new job](B10-a-resize-needed-more-memory-than-a-new-job.md)
+- [A resize counted what a folder remembers of its builds](B-a-resize-counted-earlier-builds.md)
 - [A sparse `zipf` job is predicted too high](B10-a-sparse-zipf-job-is-predicted-too-high.md)
 - [A refusal advised what cannot work](B10-a-refusal-advised-what-cannot-work.md)
 - [`status` told of the wrong commit](B11-status-told-of-the-wrong-commit.md)
