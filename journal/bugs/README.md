@@ -511,6 +511,7 @@ so the code and tests that they name may be gone.
 - [Requests that waited reached the desk one by one](requests-that-waited-reached-the-desk-one-by-one.md)
 - [An upgraded ladder counted what it had restored](an-upgraded-ladder-counted-what-it-had-restored.md)
 - [The kernel's peak passed the budget](the-kernels-peak-passes-the-budget.md)
+- [A `build` line replaced the job's own build by itself](a-build-line-replaced-the-jobs-own-build.md)
 
 ## Seen once, or only in the code
 

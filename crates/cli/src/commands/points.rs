@@ -89,7 +89,7 @@ impl Server {
             let asked = match job.parse_rebuild(&text) {
                 Ok(Some(rebuild)) => {
                     let latest = self.is_shared.then(|| self.latest_build(ranks)).transpose()?;
-                    let moved = latest.as_ref().map_or(&asker, |(latest, _)| latest).rebuild(rebuild);
+                    let moved = latest.as_ref().map_or(&asker, |(latest, _)| latest).rebuild(job, rebuild);
                     moved.map(|(moved, request)| (request, built as Reader, Some(moved)))
                 }
                 Ok(None) => {

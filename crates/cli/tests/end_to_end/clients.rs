@@ -123,6 +123,25 @@ fn a_client_that_never_reads_or_is_suspended_holds_up_nobody() {
 }
 
 #[test]
+fn a_build_line_for_the_job_files_own_build_replaces_nothing_and_can_bring_that_back() {
+    const OWN: [&str; 2] = [r#"{"build": [0.6, 0.9]}"#, r#"{"build": [0.6, 0.9], "slope_floor": 0.5}"#];
+    let mut served = Served::start(json!({"parameters": [0.6, 0.9], "slope_floor": 0.5}), "");
+    let expected = served.expected(&[OWN[0], POINT]);
+    let [(mut one, ready), (mut other, _)] = [served.client(), served.client()];
+    for line in OWN {
+        assert_eq!([&reply(&mut other, line), &reply(&mut one, POINT)], [&expected[1], &expected[2]]);
+    }
+    reply(&mut other, r#"{"build": [0.3, 0.4]}"#);
+    assert_eq!(reply(&mut one, POINT)["replaced"], true);
+    served.job.rank(0).signal(Signal::KILL);
+    assert_eq!([&reply(&mut one, OWN[0]), &reply(&mut one, POINT)], [&expected[1], &expected[2]]);
+    assert_eq!(reply(&mut other, POINT)["replaced"], true);
+    served.job.rank(0).signal(Signal::KILL);
+    let (mut late, late_ready) = served.client();
+    assert_eq!([&late_ready, &reply(&mut late, POINT)], [&ready, &expected[2]]);
+}
+
+#[test]
 fn a_point_for_a_build_that_has_been_replaced_is_refused_and_the_latest_outlasts_the_launch() {
     const BUILDS: [&str; 2] = [r#"{"build": [0.3, 0.4]}"#, r#"{"build": [0.2, 0.1], "slope_floor": 0.5}"#];
     let mut served = Served::start(json!({}), "");

@@ -107,11 +107,15 @@ impl Asker {
 
     /// The asker for a build that replaces this one's, and the request for it. That is answered by the build's terms and
     /// pairs, as two `u64` in postcard.
-    pub fn rebuild(&self, rebuild: Rebuild) -> Result<(Self, Vec<u8>), JobError> {
+    pub fn rebuild(&self, job: &PauliJob, rebuild: Rebuild) -> Result<(Self, Vec<u8>), JobError> {
         let Rebuild { point, slope_floor, with_gates } = rebuild;
+        // Clients that mean the same build must give it the same name.
+        let is_shared = self.name.generation != BuildName::UNRIVALLED;
+        let slope_floor = slope_floor.filter(|floor| !is_shared || Some(*floor) != job.additions.slope_floor);
+        let is_own = is_shared && slope_floor.is_none() && point.as_bytes() == job.parameters.as_bytes();
         let mut build = [slope_floor.unwrap_or(f64::NAN).as_bytes(), point.as_bytes()].concat();
         if let Some(other) = &with_gates {
-            if self.name.generation != BuildName::UNRIVALLED {
+            if is_shared {
                 let cause = "the clients of a served job share its gates; only --points takes others".into();
                 return Err(JobError { line: 1, column: 1, path: "gates".into(), cause });
             }
@@ -119,6 +123,7 @@ impl Asker {
             build.extend(Layout::new(other).circuit().0.into_bytes());
         }
         let digest = u64::from_le_bytes(*blake3::hash(&build).as_bytes().first_chunk().expect("it has 32 bytes")) | 1;
+        let (digest, build) = if is_own { (0, Vec::new()) } else { (digest, build) };
         let name = BuildName { generation: self.name.generation.saturating_add(1), digest };
         let next = Self { name, build, with_gates };
         let request = next.request(&[], Wish::Build);
