@@ -10,6 +10,7 @@ import threading
 import time
 from collections import Counter
 from pathlib import Path
+from random import Random
 
 import calm
 import faults
@@ -19,6 +20,7 @@ import twins
 from hosts import shell
 from judge import Judge
 from progress import longest_gap
+from scraper import keep_scraping
 from setting import Stuck
 from trial import Trial
 
@@ -49,6 +51,7 @@ def counts(trial: Trial, judge: Judge) -> dict[str, object]:
         "faults": Counter(event["name"] for event in judge.of_kind("fault")),
         "answers": judge.compared,
         "to_the_bit": judge.to_the_bit,
+        "pages": len(judge.of_kind("page")),
         "gap": round(longest_gap(judge.events), 1),
         "gaps": [[event["name"], event["host"], event["seconds"]] for event in judge.of_kind("gap")],
         "peak": max((round(event["share"], 2) for event in judge.of_kind("peak")), default=0),
@@ -64,6 +67,8 @@ def perform(options: argparse.Namespace, folder: Path) -> tuple[dict[str, object
     found, shape = list[str](), trial.describe()
     trial.prepare()
     threading.Thread(target=trial.watch_memory, daemon=True).start()
+    if "metrics" in trial.tags:
+        threading.Thread(target=keep_scraping, args=(trial, Random(options.name)), daemon=True).start()
     try:
         storm(trial, options.seconds * (2 if trial.is_local or trial.has_parity or "join" in trial.tags else 1))
     except Stuck as stuck:

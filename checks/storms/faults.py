@@ -253,6 +253,17 @@ def resize(trial: Trial, host: int, draw: Random) -> None:
         trial.record.add("resize", processes=trial.processes)
 
 
+def lengthen(trial: Trial, host: int, draw: Random) -> None:
+    """A launch on a longer list. The added hosts get their copies only behind the job."""
+    draw.choice([stop_all, power_all])(trial, host, draw)
+    if not trial.has_finished():
+        for _ in range(min(draw.randint(1, 3), trial.processes - trial.count)):
+            del trial.roles[trial.add_host("")]
+        trial.count = len(trial.hosts)
+        trial.write_hosts()
+        trial.start(trial.hosts)
+
+
 def upgrade(trial: Trial, host: int, draw: Random) -> None:
     draw.choice([stop_all, power_all])(trial, host, draw)
     trial.binary = trial.new
@@ -267,7 +278,7 @@ OF_A_DISK: list[Fault] = [hang_disk, fill_disk]
 
 
 def apply(trial: Trial, fault: Fault, host: int, draw: Random) -> None:
-    hosts = set(trial.hosts) if fault in (power_all, stop_all, resize, upgrade) else {host}
+    hosts = set(trial.hosts) if fault in (power_all, stop_all, resize, lengthen, upgrade) else {host}
     if (trial.has_finished() and fault is not upgrade) or host not in trial.hosts:
         return
     trial.away |= hosts
@@ -307,6 +318,13 @@ def strike(trial: Trial) -> None:
         apply(trial, lose_pair, host, draw)
         cue(trial, draw, CUES[2], 10)
         apply(trial, draw.choice([kill_rank, jitter, cut]), draw.randrange(trial.count), draw)
+    elif "longer" in trial.tags and roll > 0.5 and 2 < trial.count < min(trial.processes, 10):
+        trial.settle()
+        has_resumed = trial.logs("resumed from")
+        apply(trial, lengthen, host, draw)
+        if trial.wait(has_resumed, 20) and not trial.is_shared:
+            apply(trial, wipe, draw.choice(trial.hosts), draw)
+        trial.settle()
     elif trial.racks and roll > 0.6:
         trial.settle()
         cue(trial, draw, "parity covers", 25 * trial.has_parity)
@@ -314,6 +332,7 @@ def strike(trial: Trial) -> None:
     elif trial.has_parity:
         cue(trial, draw, draw.choice(["parity covers", "parity covers", "local save of"]), 25)
         harsh: list[Fault] = [*[wipe] * 7, damage, drain] * (set(trial.idle_hosts()) <= {host})
+        harsh += [resize] * 6 * ("resize" in trial.tags and not trial.idle_hosts())
         apply(trial, draw.choice([*harsh, power, power_all, stop_all, draw.choice(mild)]), host, draw)
         if roll < 0.5:
             cue(trial, draw, draw.choice([CUES[2], "from parity", "from parity|take over"]), 12)

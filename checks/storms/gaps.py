@@ -8,6 +8,7 @@ from signal import SIGCONT
 
 from faults import both_ways, filtered, full_disk
 from hosts import send
+from scraper import seems_present
 from trial import Trial
 
 # The manual's 10 s and one evaluation, with room for a crowded machine.
@@ -61,6 +62,8 @@ def strike(trial: Trial) -> None:
         times = [it["time"] + trial.record.start for it in trial.since(seen) if it["kind"] == "answer"]
         gap = max(b - a for a, b in zip([start, *times], [*times, time.time()], strict=True))
         trial.record.add("gap", name=name, host=host, seconds=round(gap, 1), is_long=gap > MOST_GAP_S)
+        if "metrics" in trial.tags and name in ("frozen", "cut off"):
+            trial.record.add("page", host=host, odd=[f"{each} hides it" for each in seems_present(trial, host)])
     trial.record.add("healed", name=f"lasting: {name}", hosts=[host])
     # Hosts that have returned from silences would otherwise be waited for longer.
     for launcher in trial.launchers.values():

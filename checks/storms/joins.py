@@ -83,6 +83,7 @@ def raise_ghosts(trial: Trial, draw: Random) -> None:
     trial.wait(lambda: False, 4)
     for ghost in ghosts:
         trial.launchers.pop(ghost).kill()
+        trial.discard_disk(ghost)
         trial.gone.discard(ghost)
         trial.record.add("healed", name="lasting: ghost", hosts=[ghost])
 

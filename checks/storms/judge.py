@@ -172,6 +172,8 @@ class Judge:
             yield from self.answer({"result": line}, (0, 0), None)
         elif kind == "unanswered" and self.statuses.get(event["life"]) == 0:
             yield f"UNANSWERED {event}"
+        elif kind == "page" and event["odd"]:
+            yield f"METRICS {event}"
         elif kind == "gap" and event["is_long"]:
             yield f"GAP {event}"
         elif kind == "peak" and event["share"] > 1:

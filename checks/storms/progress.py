@@ -26,7 +26,7 @@ def losses(events: list[Event]) -> Iterator[str]:
             late_until[event["hosts"][0]] = event["time"] + 3 if kind == "healed" else math.inf
         elif kind in ("anew", "resize") or "builds again" in line:
             safe.clear()
-        elif kind != "log" or event["time"] < late_until.get(event["host"], 0):
+        elif kind not in ("log", "page") or event["time"] < late_until.get(event["host"], 0):
             continue
         elif begun := BEGUN.search(line):
             lost = [name for name, round_ in safe.items() if round_ > int(begun[1] or 0)]
@@ -51,6 +51,6 @@ def longest_gap(events: list[Event]) -> float:
             since = None if open_faults else event["time"]
         elif kind in ("straggler", "anew"):
             since = None
-        elif since and (kind in ("answer", "out") or PROGRESS.search(event.get("line", ""))):
+        elif since and kind != "page" and (kind in ("answer", "out") or PROGRESS.search(event.get("line", ""))):
             worst, since = max(worst, event["time"] - since), None
     return worst

@@ -81,13 +81,16 @@ class Setting:
         if {"estimate", "gates"} & set(self.tags):
             self.binary, self.build_share = new, max(self.build_share, 0.1 * ("gates" in self.tags))
             self.terms = min(self.terms, 100_000) if self.mode == "points" else self.terms
+        if "longer" in self.tags:
+            self.count, self.spares, self.choices = draw.choice([3, 4, 5]), 0, [9, 11, 13, 16]
+            self.processes, self.binary = draw.choice(self.choices), new
         self.racks = list[list[int]]()
         if "racks" in self.tags:
             sizes = draw.choice([[2, 2, 2], [3, 2, 2], [1, 3, 3], [4, 4, 1], [2, 2, 2, 2], [3, 3, 2, 2]])
             self.count, self.is_shared, self.choices = sum(sizes), False, [11, 13, 16, 22]
             hosts, self.processes = draw.sample(range(self.count), self.count), draw.choice(self.choices)
             self.racks = [[hosts.pop() for _ in range(size)] for size in sizes]
-        if {"listen", "group"} & set(self.tags):
+        if {"listen", "group", "metrics"} & set(self.tags):
             self.binary, self.options = new, self.options + " --trust-group" * ("group" in self.tags)
         self.is_mpi = "mpi" in self.tags
         if {"hoard", "example", "mpi"} & set(self.tags):
@@ -174,9 +177,7 @@ class Setting:
             for host in range(self.count):
                 rule = f"ip daddr {self.name_of(host)} tcp dport 22000 dnat to 127.0.0.{host + 1}:23000"
                 shell(f"nft add rule ip ports out {rule}")
-        rack_of = {host: f" rack=r{number}" for number, rack in enumerate(self.racks) for host in rack}
-        names = (self.name_of(host) + rack_of.get(host, "") + "\n" for host in range(self.count))
-        (self.folder / "hosts").write_text("".join(names))
+        self.write_hosts()
         (self.folder / "secret").touch(0o600)
         (self.folder / "secret").write_text(self.draw.randbytes(16).hex())
         (self.folder / "images").mkdir()
@@ -189,10 +190,17 @@ class Setting:
             slow_network(48)
         if self.has_parity:
             room_bytes = int(self.planned("disk_bytes") * self.draw.choice([1.7, 2.5, 4]))
+            # The old P's state stays beside the new one's.
+            room_bytes *= 1 + ("resize" in self.tags)
             for disk in self.disks:
                 ballast_bytes = shutil.disk_usage(disk.path).free - room_bytes
                 shell(f"fallocate -l {ballast_bytes} {disk.own()}/ballast && sync -f {disk.path}")
             slow_network(self.draw.choice([24, 48]))
+
+    def write_hosts(self) -> None:
+        rack_of = {host: f" rack=r{number}" for number, rack in enumerate(self.racks) for host in rack}
+        names = (self.name_of(host) + rack_of.get(host, "") + "\n" for host in range(self.count))
+        (self.folder / "hosts").write_text("".join(names))
 
     def write_points(self) -> None:
         build, self.keys = 0, list[tuple[int, int]]()

@@ -73,6 +73,7 @@ class Trial(Setting):
             words += f" --hostfile hosts --machine {host}"
         words += " --port 22000 --secret-file secret" * (has_list or self.way == "serve")
         words += f" --listen 127.0.0.{host + 1}:23000" * ("listen" in self.tags)
+        words += f" --metrics 127.0.0.{host + 1}:9464" * ("metrics" in self.tags)
         program = ["--", *self.program.command] if self.mode == "solver" else []
         return [*self.wrapper, str(self.binary), *words.split(), *program]
 
@@ -83,6 +84,10 @@ class Trial(Setting):
         self.hosts.append(host)
         self.roles[host] = role
         return host
+
+    def discard_disk(self, host: int) -> None:
+        if not self.is_shared:
+            self.disk(host).wipe()
 
     def is_excused(self, life: int) -> bool:
         """Whether that launcher may end with another status than 0 or 75."""
@@ -113,6 +118,7 @@ class Trial(Setting):
             if each.has_ended() and host not in self.away | self.gone and not self.has_finished():
                 if each.process.returncode == 2 and self.is_excused(each.life):
                     del self.launchers[host]
+                    self.discard_disk(host)
                     self.hosts.remove(host)
                     continue
                 if not (each.is_killed or each.process.returncode == 75 or self.is_excused(each.life)):
