@@ -195,6 +195,10 @@ class Setting:
             for disk in self.disks:
                 ballast_bytes = shutil.disk_usage(disk.path).free - room_bytes
                 shell(f"fallocate -l {ballast_bytes} {disk.own()}/ballast && sync -f {disk.path}")
+            # A plan would take minutes on that network.
+            for processes in [*self.choices * ("resize" in self.tags), self.processes]:
+                self.processes = processes
+                self.budget()
             slow_network(self.draw.choice([24, 48]))
 
     def write_hosts(self) -> None:
