@@ -82,7 +82,7 @@ User CPU seconds of three runs in turn, on four processes of a busy machine. "Be
 That is 0.45 to 1.2 of a build, where 0.65 was expected. Three builds and a hundred gradients would take a seventh to a third longer, on paper. So it is off by default, and on in `converge`, `minimize` and the Estimator.
 `minimize` estimates only its last point. Turning it on for small jobs alone was weighed and dropped: the fields would come and go with a job's size, and small jobs are run by the thousand.
 
-The 0.4 MiB does not grow with the terms. Nothing stops the draws once a tenth of the norm is lost, so a job that cannot converge pays in full.
+The 0.4 MiB is mostly code, and does not grow with the terms. At first it had no charge, and `ising-200k` with no gradient was at times refused at its own plan's budget. Nothing stops the draws once a tenth of the norm is lost, so a job that cannot converge pays in full.
 
 ## Tests
 

@@ -218,3 +218,16 @@ fn an_estimate_goes_on_through_a_resize() {
         }
     }
 }
+
+#[test]
+fn an_estimated_job_fits_the_budget_of_its_plan() {
+    let scratch = Scratch::new();
+    scratch.write("job.json", scratch.run("example ising-200k").stdout);
+    for gradient in [false, true] {
+        scratch.vary("job.json", "job.json", json!({"estimate": true, "gradient": gradient}));
+        let need_bytes = scratch.json("plan job.json -n 4")["peak_rss_bytes"].as_u64().unwrap();
+        let found = scratch.json(&format!("solve job.json -n 4 --memory {need_bytes}"));
+        // Without a margin, one run in a few was refused.
+        assert!(found["exact_peak_rss_bytes"]["max"].as_u64().unwrap() + (64 << 10) < need_bytes, "{found}");
+    }
+}

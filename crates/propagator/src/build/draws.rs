@@ -27,6 +27,9 @@ const SPACING: f64 = 8.0;
 /// The draws of highest priority, over all ranks, are audited.
 pub const AUDITED: usize = 64;
 
+/// The code of the draws and of the audit, which a prediction's constant does not cover. A debug build has the most.
+const CODE_BYTES: u64 = 512 << 10;
+
 /// The active terms that are passed over together.
 const RUN: usize = 16;
 
@@ -118,7 +121,7 @@ pub struct Drawing {
     key: Vec<u64>,
     partner: Vec<u64>,
     shift: Vec<u64>,
-    _samples: Reservation,
+    _samples_and_code: Reservation,
 }
 
 impl Draws {
@@ -134,7 +137,9 @@ impl Draws {
             key: vec![0; words],
             partner: vec![0; words],
             shift: vec![0; words],
-            _samples: world.budget().reserve((4 * (AUDITED + 1) * (size_of::<Draw>() + 8 * words)) as u64)?,
+            _samples_and_code: world
+                .budget()
+                .reserve(CODE_BYTES + (4 * (AUDITED + 1) * (size_of::<Draw>() + 8 * words)) as u64)?,
         }))))
     }
 
