@@ -79,10 +79,6 @@ pub const RESERVED_PARTS: u64 = 4;
 /// A save that frees one part in so many of the store is worth making for the room alone.
 pub const FREED_PARTS: u64 = 8;
 
-/// While a build is pruned, its save and its parity may keep one dead byte for so many live ones. What they keep at its end lies
-/// beside both copies of the plan.
-pub const LIVE_PER_DEAD: u64 = 3;
-
 /// Another machine's plan, or a cut, may be larger than foreseen by one part in so many.
 pub const UNEVEN_PARTS: u64 = 8;
 

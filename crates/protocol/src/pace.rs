@@ -239,10 +239,10 @@ impl Pacer {
         let overdue = overdue.or(self.renewal(commits, crews, now));
         let overdue = overdue.filter(|_| !self.is_cutting() && !self.lacks_disk(crews));
         let is_overdue = overdue.is_some();
-        let is_cheap_overdue =
-            !self.is_cutting() && (self.awaits_cheap_commit(crews, now) || self.awaits_last_cover(crews));
+        let cheap_overdue = self.awaits_cheap_commit(crews, now).then_some(Level::Commit);
+        let cheap_overdue = cheap_overdue.or(self.last_renewal(crews)).filter(|_| !self.is_cutting());
         let wants_any = (is_urgent && !self.has_caught_up()) || is_overdue || is_awaited || is_any_due;
-        let wants_cheap = wants_any || is_cheap_due || is_cheap_overdue;
+        let wants_cheap = wants_any || is_cheap_due || cheap_overdue.is_some();
 
         // With a second cut, the strides of later attempts grow however slow commits are.
         let is_young = commits.order.number < 2 || now - self.began < SHORT_LIFE;
@@ -255,14 +255,14 @@ impl Pacer {
         let needs_copies = need.is_some_and(|need| need != Need::Cut) || overdue == Some(Level::Commit);
         let may_be_save = self.are_copies_dear() || is_overdue || self.saves_within_evaluations(now);
         let any_level = if may_be_save && !needs_copies { Level::LocalSave } else { Level::Commit };
-        let cheap_level = if is_cheap_overdue { Level::Commit } else { self.cheap_cut(crews).0 };
+        let cheap_level = cheap_overdue.unwrap_or_else(|| self.cheap_cut(crews).0);
         let (cheap_level, covers_cheap) =
             if self.has_large_plan() { (cheap_level, false) } else { self.level_to_order(cheap_level, need) };
         let (any_level, covers_any) = self.level_to_order(any_level, need);
         let (is_obeyed, unsent_bytes) = (is_order_done(commits, crews), self.unsent_bytes(crews));
         let most_bytes = |order: Order| {
             let level = if order.any_from == u64::MAX { order.cheap_level } else { order.any_level };
-            let is_forced = is_forced || (is_cheap_overdue && order.any_from == u64::MAX);
+            let is_forced = is_forced || (cheap_overdue.is_some() && order.any_from == u64::MAX);
             if is_forced { u64::MAX } else { prices.most_bytes(level, unsent_bytes, most_cost) }
         };
 

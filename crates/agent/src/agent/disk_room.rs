@@ -3,7 +3,7 @@
 use hashferry_protocol::CrewView;
 use hashferry_store::{CoverSizes, ROOMY_DISK_STATES};
 
-use crate::bounds::{COMMITTED_BUILD_PARTS, FREED_PARTS, LAST_ROOM_PARTS, LIVE_PER_DEAD, RESERVED_PARTS, UNEVEN_PARTS};
+use crate::bounds::{COMMITTED_BUILD_PARTS, FREED_PARTS, LAST_ROOM_PARTS, RESERVED_PARTS, UNEVEN_PARTS};
 
 #[derive(Clone, Copy, Default)]
 pub struct DiskRoom {
@@ -40,7 +40,7 @@ impl DiskRoom {
     fn is_save_stale(&self) -> bool {
         let CoverSizes { outdated_bytes, dropped_bytes, .. } = self.cover;
         let live_bytes = self.stored_bytes.saturating_sub(dropped_bytes);
-        self.is_pruning && outdated_bytes + dropped_bytes > live_bytes / LIVE_PER_DEAD
+        self.is_pruning && outdated_bytes + dropped_bytes > live_bytes
     }
 
     /// A save that frees more than it takes may use the reserve.

@@ -112,10 +112,11 @@ impl Pacer {
         }
     }
 
-    /// Whether the end of the pruning is to be covered. That cut is small, and frees the rest of the record.
-    pub(super) fn awaits_last_cover(&self, crews: &[&CrewView]) -> bool {
-        let is_pruning = |crew: &&CrewView| crew.is_pruning;
-        self.uses_parity() && self.covering.covered.is_some() && crews.iter().any(is_pruning) && !lacks_room(crews)
+    /// The same for the end of the pruning. That cut is small, and frees the rest of the record before the plan is copied.
+    pub(super) fn last_renewal(&self, crews: &[&CrewView]) -> Option<Level> {
+        let is_due = self.uses_parity() && self.covering.newest.is_some() && crews.iter().any(|crew| crew.is_pruning);
+        let is_covered = self.covering.covered.is_some() && !lacks_room(crews);
+        (is_due && !self.lacks_disk(crews)).then_some(if is_covered { Level::Commit } else { Level::LocalSave })
     }
 
     /// The level to order for a cut, and whether it is to be covered.
