@@ -124,7 +124,9 @@ impl State {
         self.save_results(save);
         self.afresh.save_terms(save);
         self.resizes.save(Resizes::OF_BUILD, save);
-        self.growth.save(save);
+        if matches!(self.phase, Phase::Building(_) | Phase::Pruning(_)) || self.afresh.has_terms() {
+            self.growth.save(save);
+        }
         if (self.is_serving || self.is_build_spare) && !self.afresh.has_resized_terms() {
             let lent_bytes = if let Phase::Ready(_, pass) = &self.phase { pass.replay.lent_bytes } else { 0 };
             Spare::save(save, self.budget.used_bytes() + lent_bytes, self.is_build_spare);
