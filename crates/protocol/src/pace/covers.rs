@@ -67,7 +67,8 @@ impl Pacer {
         let covering = &mut self.covering;
         let is_building =
             crews.iter().any(|crew| crew.is_building) || (covering.was_building && self.restored.is_none());
-        let is_large = covering.newest.is_some() || crews.iter().any(|crew| crew.is_disk_small);
+        let is_large =
+            covering.has_been_used || covering.newest.is_some() || crews.iter().any(|crew| crew.is_disk_small);
         // A cut within an evaluation may lack the room for its second copies too.
         let is_wanted = if is_building { is_large } else { crews.iter().any(|crew| crew.lacks_disk) };
         (covering.is_building, covering.is_in_use) = (is_building, covering.is_possible() && is_wanted);

@@ -304,6 +304,28 @@ fn a_build_that_keeps_losing_disks_still_gets_further_with_no_commit() {
     }
 }
 
+#[test]
+fn so_does_one_that_keeps_going_back_to_its_commit() {
+    for seed in 0..10 {
+        let mut world = World::new(seed, 5, 9, Pace::Timed);
+        world.are_copies_dear = Some(|_| true);
+        world.parity.is_dear = Some(|_| true);
+        (world.parity.has_even_steps, world.work_time) = (true, millis(3000));
+        world.boot_all();
+        world.save_more(4);
+        let committed = world.reported_safe_point();
+        for machine in [1, 3] {
+            // It takes two of one set to lose the save.
+            [machine, machine + 1].into_iter().for_each(|machine| world.destroy(machine));
+            world.boot_all();
+            assert_eq!(world.next_start(), committed);
+            world.wait(millis(20_000)).unwrap();
+        }
+        assert!(world.covered_round() > committed, "{}", world.log(0));
+        assert_eq!(world.reported_safe_point(), committed, "{}", world.log(0));
+    }
+}
+
 pub fn make_it_a_build(world: &mut World) {
     world.config.pace = Pace::Timed;
     world.are_copies_dear = Some(|now| now.as_secs() % 11 < 9);
