@@ -129,3 +129,33 @@ Only one of those 13 lines had a time left, and that was right. A quench's terms
 
 In a larger run a kill raised the share from 11% to 31%, since a resumed attempt started from the share of the gates. It now starts no higher than the attempt before.
 In the third row the share seems to have started again from 0 after the kill, and the cause was not found.
+
+# The ranks keep the course of a build
+
+## The problem
+
+The launcher's estimate had only what it had seen since the last start. So the share fell after a restart, and began at the share of the gates after a new launch. It took the pruning's gates to be alike,
+though `ising-91m` spends 13% of its pruning on the later half of them. It gave no time while the terms grew.
+
+## What twelve recorded builds showed
+
+They were `ising-10m`, `ising-91m`, the latter with an angle for each gate, and nine large shapes, once each at P = 4 on a busy machine.
+A build's time follows its pairs, mostly within 10 points and at worst 25. The pruning's time follows the same curve backward. So the pruning now goes by the visits that are left of the record, and the build by the growth of its pairs.
+
+| the time for the remaining gates | mean error, points | of `ising-91m`: mean, worst | time outside a factor of 2.5 |
+| --- | --: | --: | --: |
+| the rule above | 7.6 | 15, -34 | 10% |
+| the power of the pairs' rate, from two windows | 4.8 | 10, -25 | 7.5% |
+| the power of the pairs, sinking toward one that goes by the terms' power | 5.0 | 13, -27 | 10% |
+| **the power of the pairs over the last quarter of the gates done, sinking toward 0.3** | 5.1 | 10, -22 | 7.4% |
+
+The errors are of the build without its pruning. The last rule needs the fewest marks. Its three numbers were chosen on these same twelve runs, so nothing is held out but a later Ising job of 27 million terms.
+That showed 6, 18, 37, 54, 70 and 83% at 15, 29, 43, 57, 71 and 85% of its time, and each of its five ranges held.
+
+The ranks make the estimate, since their commits can hold its marks, and the time so far was there already. The launcher adds the evaluations.
+
+## Left open
+
+- An Ising circuit's share is still too low in the first third. Until its terms level off, it looks like a lattice, which goes on growing.
+- A propagation afresh still has the launcher's rule.
+- A resize in mid-build begins with no marks.

@@ -512,6 +512,8 @@ so the code and tests that they name may be gone.
 - [An upgraded ladder counted what it had restored](an-upgraded-ladder-counted-what-it-had-restored.md)
 - [The kernel's peak passed the budget](the-kernels-peak-passes-the-budget.md)
 - [A `build` line replaced the job's own build by itself](a-build-line-replaced-the-jobs-own-build.md)
+- [A large build that kept going back made commits again](a-build-that-went-back-made-commits-again.md)
+- [A refusal's estimate changed after a restart, and was wild](a-refusals-estimate-changed-after-a-restart.md)
 
 ## Seen once, or only in the code
 
