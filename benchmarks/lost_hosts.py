@@ -31,9 +31,11 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from contenders import named_job
-from disk import EVENTS, LOOK_SECONDS, occupied_bytes
+from disk import EVENTS, occupied_bytes
 from recovery import Run, children
 
+# More looks at the disk would count toward the cost of saving.
+LOOK_SECONDS = 0.25
 # The others have taken over by then.
 FROZEN_SECONDS = 20
 
@@ -95,7 +97,7 @@ def aftermath(log: list[str], strike: Strike) -> dict[str, object]:
 
 def play_host(arguments: argparse.Namespace, names: list[str], machine: int) -> dict[str, object]:
     workers = len(names) - arguments.spares
-    strikes, peak_bytes = draw_strikes(arguments, workers), 0
+    strikes, peak_bytes, peak_seconds = draw_strikes(arguments, workers), 0, 0.0
     doom = min((strike.seconds for strike in strikes if machine in strike.victims), default=None)
     with tempfile.TemporaryDirectory(dir=arguments.dir) as scratch:
         job, hosts, state = (Path(scratch) / name for name in ("job.json", "hosts", "state"))
@@ -113,7 +115,8 @@ def play_host(arguments: argparse.Namespace, names: list[str], machine: int) -> 
             # A long result would fill the pipe.
             output = ThreadPoolExecutor(1).submit((run.launcher.stdout or sys.stdin).read)
             while run.launcher.poll() is None and time.monotonic() - run.launched < arguments.limit:
-                peak_bytes = max(peak_bytes, occupied_bytes(state / f"machine-{machine}"))
+                if (held_bytes := occupied_bytes(state / f"machine-{machine}")) > peak_bytes:
+                    peak_bytes, peak_seconds = held_bytes, time.monotonic() - run.launched
                 if doom is not None and time.monotonic() - run.launched >= doom:
                     destroy(run, state)
                     return {"machine": machine, "destroyed_at": doom}
@@ -133,6 +136,7 @@ def play_host(arguments: argparse.Namespace, names: list[str], machine: int) -> 
         "seconds": round(seconds, 1),
         "build_seconds": round(result["seconds"]["build"], 1),
         "disk": round(peak_bytes * workers / result["terms"], 1),
+        "fullest_at": round(peak_seconds, 1),
         **{event: len(times_of(run.log, pattern)) for event, pattern in EVENTS.items()},
         "strikes": [aftermath(run.log, strike) for strike in strikes],
         "value": result["evaluations"][0]["value"],
