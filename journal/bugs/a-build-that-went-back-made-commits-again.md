@@ -9,4 +9,6 @@ and this one had gone back to its commit.
 
 **Fix.** A job that has used parity in this launch stays large. So a later build of a served job has parity from its start too.
 
+**What failed.** The next run lost the leader, and showed the same: a new leader inherits only the fields that it is told to.
+
 **Test.** `so_does_one_that_keeps_going_back_to_its_commit`, in `crates/protocol/src/simulation/parity.rs`.

@@ -79,6 +79,10 @@ pub const RESERVED_PARTS: u64 = 4;
 /// A save that frees one part in so many of the store is worth making for the room alone.
 pub const FREED_PARTS: u64 = 8;
 
+/// While a build is pruned, a cover may keep one dead byte for so many live ones. It stays until the next is whole, so it is
+/// renewed sooner than a bare save, which may keep as many as there are live ones.
+pub const LIVE_PER_COVERED_DEAD: u64 = 3;
+
 /// Another machine's plan, or a cut, may be larger than foreseen by one part in so many.
 pub const UNEVEN_PARTS: u64 = 8;
 

@@ -645,7 +645,7 @@ pub struct CrewState {
     pub lacks_room_for_parity: bool,
     /// The last save and its parity hold much that the ranks have dropped, and the disk needs that room.
     pub is_save_in_the_way: bool,
-    /// They hold more that the pruning has dropped than it has left, whatever room there is.
+    /// They hold much that the pruning has dropped, whatever room there is.
     pub is_save_stale: bool,
     pub is_building: bool,
     pub is_pruning: bool,

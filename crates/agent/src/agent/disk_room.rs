@@ -3,7 +3,9 @@
 use hashferry_protocol::CrewView;
 use hashferry_store::{CoverSizes, ROOMY_DISK_STATES};
 
-use crate::bounds::{COMMITTED_BUILD_PARTS, FREED_PARTS, LAST_ROOM_PARTS, RESERVED_PARTS, UNEVEN_PARTS};
+use crate::bounds::{
+    COMMITTED_BUILD_PARTS, FREED_PARTS, LAST_ROOM_PARTS, LIVE_PER_COVERED_DEAD, RESERVED_PARTS, UNEVEN_PARTS,
+};
 
 #[derive(Clone, Copy, Default)]
 pub struct DiskRoom {
@@ -38,9 +40,10 @@ impl DiskRoom {
 
     /// Pruning only drops old bytes and adds new ones, so a further save or cover stores and sends next to nothing twice.
     fn is_save_stale(&self) -> bool {
-        let CoverSizes { outdated_bytes, dropped_bytes, .. } = self.cover;
+        let CoverSizes { outdated_bytes, dropped_bytes, parity_bytes, .. } = self.cover;
+        let live_per_dead = if parity_bytes > 0 { LIVE_PER_COVERED_DEAD } else { 1 };
         let live_bytes = self.stored_bytes.saturating_sub(dropped_bytes);
-        self.is_pruning && outdated_bytes + dropped_bytes > live_bytes
+        self.is_pruning && outdated_bytes + dropped_bytes > live_bytes / live_per_dead
     }
 
     /// A save that frees more than it takes may use the reserve.

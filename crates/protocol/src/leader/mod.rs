@@ -364,6 +364,7 @@ impl Leader {
                 experience.proven_budget_bytes = experience.proven_budget_bytes.max(earlier.proven_budget_bytes);
                 experience.locally_saved_time = experience.locally_saved_time.max(earlier.locally_saved_time);
                 experience.has_seen_start |= earlier.has_seen_start;
+                experience.has_saved_build |= earlier.has_saved_build;
                 experience.refused = experience.refused.or(earlier.refused);
                 experience.admitted_bytes = experience.admitted_bytes.max(earlier.admitted_bytes);
                 if earlier.has_committed {

@@ -314,7 +314,8 @@ fn so_does_one_that_keeps_going_back_to_its_commit() {
         world.boot_all();
         world.save_more(4);
         let committed = world.reported_safe_point();
-        for machine in [1, 3] {
+        // The second time, the leader is among them.
+        for machine in [3, 0] {
             // It takes two of one set to lose the save.
             [machine, machine + 1].into_iter().for_each(|machine| world.destroy(machine));
             world.boot_all();
