@@ -26,6 +26,7 @@ mod shared;
 mod socket;
 mod switch;
 mod thread;
+mod warmer;
 pub mod wire;
 
 pub use grid::{Grid, GridStage};
