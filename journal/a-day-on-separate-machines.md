@@ -33,3 +33,7 @@ Each run has one build and 12 gradients. They ran in the order narrow, warm, pla
 | plain, beside a loop of idle priority that keeps the core *warm* | 34.5, 39.4 | **3.41, 3.43** | 3.7, 3.6 |
 
 **Fewer messages gain nothing.** But a core that never halts does. A virtual core that halts gives its real one away, and must queue to get it back, thousands of times in a gradient. Much of the stolen time is that queue.
+
+## A warm core in the product
+
+A router now starts such a loop by itself. Does that gain as much, and what does a day's work then take beside the release? The same 32 machines are needed, since only a hypervisor with other guests makes a halted core wait.
