@@ -472,6 +472,7 @@ so the code and tests that they name may be gone.
 - [A finished ladder committed, and then ran out of memory](N13-a-finished-ladder-committed-and-then-ran-out.md)
 - [Restarts and warnings named the wrong cause](N14-restarts-and-warnings-named-the-wrong-cause.md)
 - [The largest process, an agent, stopped falling](B13-the-agent-is-the-largest-process.md)
+- [Few large classes piled up on one rank](B-few-large-classes-piled-up-on-one-rank.md)
 - [Jobs filled the disk that `plan` asked for](B14-jobs-filled-the-disk-that-plan-asked-for.md)
 - [`status` missed how a job had ended, and the log that it had resumed](B15-status-missed-how-a-job-had-ended.md)
 - [`--accept-loss` passed over a backup that leftovers had displaced](L-accept-loss-passed-over-a-displaced-backup.md)

@@ -18,9 +18,30 @@ const LEAST_TERMS: u64 = 16 << 10;
 /// Parts are dealt out once a hash would give a rank's terms a standard deviation of this share of them.
 const MOST_SPREAD: f64 = 0.03;
 
+/// On too many ranks for that, a stage is shortened at this share. The worst of 512 would then have nearly twice the mean.
+const LUMPY_SPREAD: f64 = 0.25;
+
+/// A smaller deviation adds under half a MiB to the worst rank, which is not worth more stages.
+const LEAST_LUMPY_ROWS: f64 = 2048.0;
+
 #[inline(always)]
 pub fn part(class: u32) -> usize {
     (class >> 1) as usize % PARTS
+}
+
+/// The square of the share by which a hash would make ranks differ, from how the parts do.
+fn unevenness(terms: &[Load; PARTS], stride: usize, processes: u32) -> f64 {
+    let all = terms.iter().map(|terms| terms.rows()).sum::<u64>();
+    let spread = terms.iter().map(|own| (own.rows() as f64 / all as f64 - 1.0 / PARTS as f64).powi(2)).sum::<f64>();
+    // A sample of one row in so many adds some of its own, which no dealing evens out.
+    (spread - 2.0 * stride as f64 / all as f64) * f64::from(processes)
+}
+
+/// Whether classes are so few and large that only a shorter stage can even them out. `rows` are all that ranks hold.
+pub fn is_lumpy(terms: &[Load; PARTS], stride: usize, processes: u32, rows: u64) -> bool {
+    let mean = terms.iter().map(|terms| terms.rows()).sum::<u64>() as f64 / f64::from(processes);
+    let most = (LUMPY_SPREAD * rows as f64 / f64::from(processes)).max(LEAST_LUMPY_ROWS);
+    processes > MOST_RANKS && unevenness(terms, stride, processes) * mean.powi(2) > most.powi(2)
 }
 
 /// A rank for each part.
@@ -31,10 +52,7 @@ impl Dealing {
     /// Gives each part, largest first, to the rank with the fewest terms so far. Ranks take turns at being first.
     pub fn of(terms: &[Load; PARTS], stride: usize, processes: u32, stage: usize) -> Option<Self> {
         let all = terms.iter().map(|terms| terms.rows()).sum::<u64>();
-        // The square of the share by which a hash would make ranks differ, from how the parts do.
-        let spread = terms.iter().map(|own| (own.rows() as f64 / all as f64 - 1.0 / PARTS as f64).powi(2)).sum::<f64>();
-        // A sample of one row in so many adds some of its own, which no dealing evens out.
-        let is_uneven = (spread - 2.0 * stride as f64 / all as f64) * f64::from(processes) > MOST_SPREAD.powi(2);
+        let is_uneven = unevenness(terms, stride, processes) > MOST_SPREAD.powi(2);
         if Fork::HashedClasses.take(all < LEAST_TERMS || !is_uneven || !(2..=MOST_RANKS).contains(&processes)) {
             return None;
         }
@@ -86,5 +104,18 @@ mod tests {
         (0..PARTS).for_each(|part| loads[ranks[part] as usize] += terms[part].rows());
         assert_eq!(loads, [6000; 12]);
         assert!(Dealing::of(&[Load::new(3000); PARTS], 1, 12, 5).is_none());
+    }
+
+    #[test]
+    fn classes_are_lumpy_only_if_many_ranks_have_a_few_large_ones_each() {
+        let is_lumpy_with = |classes: u64, class_rows: u64, processes| {
+            let mut terms = [Load::new(0); PARTS];
+            let hash = |class: u64| xxhash_rust::xxh3::xxh3_64(&class.to_le_bytes()) as u32;
+            (0..classes).for_each(|class| terms[part(hash(class))] += Load::new(class_rows));
+            is_lumpy(&terms, 16, processes, classes * class_rows)
+        };
+        assert!(is_lumpy_with(1024, 4096, 256) && is_lumpy_with(20_000, 4096, 4096));
+        assert!(!is_lumpy_with(256, 4096, 64) && !is_lumpy_with(16_384, 4096, 256) && !is_lumpy_with(1024, 256, 256));
+        assert!(!is_lumpy_with(0, 0, 256));
     }
 }

@@ -4,7 +4,7 @@ use hashferry_core::{Result, World};
 use serde::{Deserialize, Serialize};
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
 
-use super::dealing::{Dealing, PARTS, part};
+use super::dealing::{Dealing, PARTS, is_lumpy, part};
 use super::homes::{Loads, Room};
 use super::lens::{Lens, Numbers, Seen};
 use super::listed::{Front, Listed};
@@ -58,7 +58,7 @@ pub struct Survey {
     /// It is false only if no term can ask.
     pub may_pair: bool,
     pub has_mail: bool,
-    /// Some class is so large that its rank must not be sent it. One term that the sample missed could call for it.
+    /// Some class is so large that its rank must not be sent it, or several that could meet. One term that the sample missed could call for it.
     pub has_flood: bool,
     /// Of the stage that was surveyed. A shorter one has other classes.
     pub gates: usize,
@@ -167,7 +167,9 @@ impl Tally {
         let Self { rows, zeros, acted, askers, .. } = *self;
         let (terms, may_pair) = (rows + self.filed, askers + self.unseen_rows > 0);
         let (limit, room) = (class_limit(terms, processes, words), class_room(terms, processes, words));
-        let has_flood = self.has_flood((limit as f64).max(room as f64 / FLOOD_CLASSES));
+        let stride = stride((rows / u64::from(processes)) as usize);
+        let has_flood = self.has_flood((limit as f64).max(room as f64 / FLOOD_CLASSES))
+            || is_lumpy(&self.acted_by_part, stride, processes, rows);
         Survey {
             terms,
             rows,
@@ -178,7 +180,7 @@ impl Tally {
             has_mail: self.notices + self.answers > 0,
             has_flood,
             gates: lens.extent().gates,
-            dealing: Dealing::of(&self.acted_by_part, stride((rows / u64::from(processes)) as usize), processes, stage),
+            dealing: Dealing::of(&self.acted_by_part, stride, processes, stage),
             room: Room { for_rows: self.room[0] != 0, for_zeros: self.room[1] != 0 },
         }
     }

@@ -213,3 +213,20 @@ fn on_very_wide_keys_and_on_a_deep_circuit_the_worst_rank_comes_down_to_the_floo
         assert!(bytes < most_bytes, "{bytes} at P = {processes}");
     }
 }
+
+/// Its 2 million terms were 512 classes of 4,096 in one stage. A hash gave some rank ten of them, where the mean is four.
+#[test]
+fn few_large_classes_do_not_pile_up_on_one_of_many_ranks() {
+    let gates =
+        [0, 1].map(|parameter| (0..21).map(move |qubit| json!({"pauli": format!("X{qubit}"), "parameter": parameter})));
+    let all = Vec::from_iter((0..21).map(|qubit| format!("Z{qubit}"))).join(" ");
+    let job = json!({
+        "kind": "pauli", "qubits": 21, "observable": [{"pauli": all, "coefficient": 1.0}],
+        "gates": Vec::from_iter(gates.into_iter().flatten()), "parameters": [-0.6, 0.7],
+    });
+    let result = solve(&job, "-n 128 --no-commit");
+    let value = result["evaluations"][0]["value"].as_f64().unwrap();
+    assert!((value - 0.1f64.cos().powi(21)).abs() < 1e-9, "{value}");
+    let above_kib = (exact_peak_bytes(&result) - result["exact_peak_rss_bytes"]["median"].as_u64().unwrap()) >> 10;
+    assert!(above_kib < 1100, "the worst rank has {above_kib} KiB more than the median");
+}
