@@ -120,7 +120,8 @@ fn one_machine_counts_its_answers_and_the_manual_lists_every_family() {
     let page = page_with(&address, "phase", "idle", |value| value == 1.0);
     let seconds = sample(&page, "answer_seconds_sum", "").unwrap();
     assert!(seconds > 0.0 && sample(&page, "answer_seconds_bucket", "1000.0") == Some(3.0), "{page}");
-    assert_eq!([sample(&page, "ranks_with_one_copy", ""), sample(&page, "slow_rank", "")], [Some(2.0), None]);
+    let figures = ["ranks_with_one_copy", "slow_rank", "done_ratio"].map(|name| sample(&page, name, ""));
+    assert_eq!(figures, [Some(2.0), None, None]);
     assert!(page.ends_with("\n# EOF\n"));
     for family in page.lines().filter_map(|line| line.strip_prefix("# TYPE hashferry_")?.split(' ').next()) {
         assert!(MANUAL.contains(&format!("`{family}")), "the manual lacks {family}");

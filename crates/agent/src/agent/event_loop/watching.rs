@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use hashferry_control::Level;
-use hashferry_protocol::{Account, Answers, Fill, Layout, Outlook, Overview, ToClient, Vitals};
+use hashferry_protocol::{Account, Activity, Answers, Fill, Layout, Outlook, Overview, ToClient, Vitals};
 
 use super::Agent;
 use crate::bounds::{FIRST_VITALS_PAUSE, VITALS_INTERVAL};
@@ -100,9 +100,10 @@ impl Agent<'_> {
         let disk_bytes = disks.reduce(u64::saturating_add).unwrap_or(self.disk_thread.folder_bytes.load(Relaxed));
         let is_away = |machine| status.away.iter().any(|away| away.machine == machine);
         let layout = watching.layout.as_ref().filter(|_| self.config.pace != Pace::Never);
+        let activity = node.activity(now);
         let overview = Overview {
-            activity: node.activity(now),
-            outlook: watching.outlook,
+            activity,
+            outlook: watching.outlook.filter(|_| activity != Activity::Idle),
             commit_age: now.saturating_sub(watching.committed),
             save_age: now.saturating_sub(watching.saved.1),
             ranks_with_one_copy: layout.map(|layout| layout.ranks_with_one_copy(&self.config, is_away)),
