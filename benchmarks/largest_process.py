@@ -3,7 +3,7 @@
 
 The figures are MiB. Those of agents and the launcher are the kernel's peaks, or the size that a sample has seen if that
 is more. A whole machine is its agent, its ranks' private and shared memory, and its sockets. Every answer is held
-against answers.json, or else against the job's first run.
+against answers.json, or else against the job's first run. With --keep, `memory.py --programs --plot` draws the points.
 """
 
 import argparse
@@ -24,6 +24,7 @@ from recovery import children
 from shapes import Job
 
 ANSWERS: dict[str, Result] = json.loads((Path(__file__).parent / "answers.json").read_text())
+POINTS = Path(__file__).parent / "memory.json"
 MIB = 2**20
 SAMPLE_SECONDS = 0.1
 THREAD_STACK_BYTES = 2 * MIB
@@ -52,7 +53,7 @@ def parts_of(pid: int) -> Counter[str]:
     for start, end, rights, name, kib in re.findall(mapping, Path(f"/proc/{pid}/smaps").read_text(), re.MULTILINE):
         if name == program:
             kind = "code" if "x" in rights else "constants"
-        elif name == "[stack]" or abs(int(end, 16) - int(start, 16) - THREAD_STACK_BYTES) <= 8192:
+        elif name == "[stack]" or (not name and abs(int(end, 16) - int(start, 16) - THREAD_STACK_BYTES) <= 8192):
             kind = "stacks"
         else:
             kind = "shared" if "s" in rights else "heaps"
@@ -99,14 +100,17 @@ class Run:
 
     def sample(self) -> None:
         launcher = self.launchers[0].pid
-        for child in set(children(launcher)) - set(self.agents.values()):
+        family = {*children(launcher), *(process.pid for process in self.launchers if process.poll() is None)}
+        for child in family - set(self.agents.values()):
             with suppress(OSError):
                 if role_of(child) == "agent" and (machine := machine_of(child)) is not None:
                     self.agents[machine] = child
         watched = [("leader" if machine == 0 else "agent", pid) for machine, pid in self.agents.items()]
         for kind, pid in [*watched, ("launcher", launcher)]:
             with suppress(OSError):
-                self.peaks[kind].sample(pid)
+                # The id of one that has ended may be a stranger's by now.
+                if pid in family:
+                    self.peaks[kind].sample(pid)
 
     def finish(self, kill_after: float | None) -> Result:
         """`kill_after` counts from the first commit."""
@@ -140,6 +144,11 @@ def measure(args: argparse.Namespace, name: str, job: Job, processes: int) -> No
     sizes = [max(agent, leader, result["agent_peak_rss_bytes"]), agent, leader, launcher, rank, machine]
     cells = [f"`{name}`", processes, *(f"{size / MIB:.2f}" for size in sizes), result["restarts"]]
     print("| " + " | ".join(map(str, cells)) + " |", flush=True)
+    if args.keep:
+        points = json.loads(POINTS.read_text())
+        point = {"peak_rss_bytes": max(sizes[0], launcher, rank), "rank_bytes": rank, "agent_bytes": sizes[0]}
+        points[name].setdefault("largest", {})[str(processes)] = point
+        POINTS.write_text(json.dumps(points, indent=1) + "\n")
     for kind, peak in run.peaks.items() if args.parts else []:
         parts = ", ".join(f"{part} {size / MIB:.2f}" for part, size in sorted(peak.parts.items()))
         print(f"  {kind}: {parts}", file=sys.stderr, flush=True)
@@ -161,8 +170,11 @@ def main() -> int:
     )
     parser.add_argument("--timeout", default="5min", help="long enough for thousands of ranks on a few cores")
     parser.add_argument("--parts", action="store_true", help="show what the largest sample of each kind was made of")
+    parser.add_argument("--keep", action="store_true", help="put the points of the four large jobs in memory.json")
     parser.add_argument("options", nargs="*", help="for `hashferry solve`, after --")
     args = parser.parse_args()
+    if args.keep and not set(args.jobs) <= set(json.loads(POINTS.read_text())):
+        parser.error("--keep takes only the jobs of memory.json")
     print("| job | P | largest agent | follower | leader | launcher | worst rank | whole machine | restarts |")
     print("| --- |" + " --: |" * 8)
     try:

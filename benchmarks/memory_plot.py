@@ -1,4 +1,4 @@
-"""Draws the points of memory.py."""
+"""Draws the points of memory.py and largest_process.py."""
 
 from collections.abc import Callable
 from pathlib import Path
@@ -12,7 +12,8 @@ TICKS = [64, 128, 256, 512, 1024, 2048, 4096]
 PROGRAMS = {
     "dense": ("MPI, dense", "#d55e00"),
     "sparse": ("MPI, sparse", "#cc79a7"),
-    "hashferry": ("hashferry", "#0072b2"),
+    "hashferry": ("hashferry, worst rank", "#56b4e9"),
+    "largest": ("hashferry, largest process, agents included", "#0072b2"),
 }
 # The dense mode keeps counts and offsets for both sides of 5,000 layers, as 4-byte integers.
 TABLE_BYTES_PER_PROCESS = {"dense": 4 * 4 * 5000, "sparse": 0}
@@ -52,11 +53,11 @@ def draw(points: dict[str, dict[str, dict[str, Any]]], ceiling_bytes: Callable[[
         panel.spines[["top", "right"]].set_visible(False)
     keys = [Line2D([], [], color=colour, linewidth=3, label=label) for label, colour in PROGRAMS.values()]
     keys += [
-        Line2D([], [], color="grey", linestyle=":", label="its ceiling"),
+        Line2D([], [], color="grey", linestyle=":", label="a rank's ceiling"),
         Line2D([], [], color="black", marker="o", label="measured"),
         Line2D([], [], color="black", marker="o", linestyle="--", markerfacecolor="white", label="extrapolated"),
     ]
-    figure.legend(handles=keys, loc="outside upper center", ncols=len(keys), frameon=False)
+    figure.legend(handles=keys, loc="outside upper center", ncols=4, frameon=False)
     figure.supxlabel("processes")
-    figure.supylabel("peak memory of the worst process, MiB")
+    figure.supylabel("peak memory, MiB")
     figure.savefig(path, metadata={"Date": None} if path.suffix == ".svg" else None)

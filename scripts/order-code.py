@@ -241,10 +241,13 @@ def group_of(used: set[str]) -> tuple[str, str]:
     return ranks, ", ".join(phase for phase in AGENTS_PHASES if phase in used) or (RESTART if RESTART in used else "")
 
 
-def print_groups(uses: dict[str, set[str]], small: set[str]) -> None:
-    """Small functions lie together. They are most of those that a job may call in a phase where no trial has."""
+def print_groups(uses: dict[str, set[str]], small: set[str], running_trials: Counter[str]) -> None:
+    """What agents run in every trial lies apart from what they run rarely.
+
+    Small functions lie together. They are most of those that a job may call in a phase where no trial has.
+    """
     groups = defaultdict(list)
-    for name in sorted(uses, key=lambda name: (name not in small, name)):
+    for name in sorted(uses, key=lambda name: (-running_trials[name], name not in small, name)):
         groups[group_of(uses[name])].append(name)
     for titles, names in sorted(groups.items()):
         print(f"# {'; '.join(filter(None, titles))}", *names, sep="\n")
@@ -261,9 +264,10 @@ def main() -> None:
     all_functions = [functions_of(binary) for binary in args.programs]
     namesakes = Counter(pattern(symbol) for symbols in all_functions[0].values() for symbol in symbols)
     sure, ambiguous = defaultdict[str, set[str]](set), defaultdict[str, set[str]](set)
+    running_trials = Counter[str]()
     for binary, functions in zip(args.programs, all_functions, strict=True):
         is_first = binary == args.programs[0]
-        for address, phase in set().union(*(run(binary, it, functions, args.port) for it in trials(binary))):
+        for address, phase in (call for it in trials(binary) for call in run(binary, it, functions, args.port)):
             for symbol in functions[address]:
                 name = pattern(symbol) if symbol.startswith(("_ZN", "_R")) else members.get(symbol, "")
                 if namesakes[name] > 1 and name != symbol:
@@ -272,11 +276,12 @@ def main() -> None:
                 # Another build may call a function that the first has inlined wherever it runs.
                 if name:
                     (sure if is_first or name not in namesakes else ambiguous)[name].add(phase)
+                    running_trials[name] += is_first and phase == "agent's run"
     print("# Written by scripts/order-code.py.")
-    print_groups(sure, small_functions(args.programs[0]))
+    print_groups(sure, small_functions(args.programs[0]), running_trials)
     print("# The rest is for other builds.")
     rest = {name: used for name, used in ambiguous.items() if name not in sure and used - set(AGENTS_PHASES)}
-    print_groups(rest, set())
+    print_groups(rest, set(), Counter())
 
 
 if __name__ == "__main__":

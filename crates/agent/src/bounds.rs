@@ -177,6 +177,10 @@ pub const LEASE: Duration = Duration::from_secs(10);
 /// By then the ranks' links are open, and the agent has run most of the code that it needs only once.
 pub const OPENING_TIME: Duration = Duration::from_secs(1);
 
+/// How often a running agent sheds its code. What rare events run would pile up to half as much again. The rest comes back
+/// in some 300 page faults.
+pub const CODE_LIFE: Duration = Duration::from_secs(2);
+
 /// How often the status file is rewritten while nothing but progress changes.
 pub const STATUS_INTERVAL: Duration = Duration::from_secs(1);
 

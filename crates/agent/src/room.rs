@@ -20,7 +20,7 @@ const WAITING_BYTES: u64 = 8 << 20;
 const ROUTER_BYTES: u64 = 256 << 10;
 
 /// What an agent keeps of each machine of the job, if it comes to lead.
-const BYTES_PER_MACHINE: u64 = 2 << 10;
+const BYTES_PER_MACHINE: u64 = 3 << 10;
 
 /// One part in so many is left for page tables, and for the pages of a commit on their way to the disk.
 const KERNEL_PARTS: u64 = 32;

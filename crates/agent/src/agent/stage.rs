@@ -1,8 +1,8 @@
 //! The stages of an agent's work, which have little code in common. It sheds each as the next begins.
 
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
-use crate::bounds::OPENING_TIME;
+use crate::bounds::{CODE_LIFE, OPENING_TIME};
 use crate::system;
 
 #[derive(Clone, Copy, PartialEq)]
@@ -11,7 +11,13 @@ pub enum Stage {
     Between,
     /// They have run since then. Links are still being opened, and all is done for the first time.
     Opening(Duration),
-    Running,
+    /// With the period in which it last shed its code.
+    Running(u64),
+}
+
+/// It goes by the time of day, so that all machines have their page faults at once, and a job waits for those only once.
+fn period() -> u64 {
+    UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() / CODE_LIFE.as_secs()
 }
 
 impl Stage {
@@ -19,11 +25,13 @@ impl Stage {
         let next = match *self {
             _ if !are_ranks_running => Self::Between,
             Self::Between => Self::Opening(now),
-            Self::Opening(since) if now - since >= OPENING_TIME => Self::Running,
-            same => same,
+            Self::Opening(since) if now - since < OPENING_TIME => return,
+            Self::Opening(_) | Self::Running(_) => Self::Running(period()),
         };
-        if std::mem::replace(self, next) != next {
-            system::shed_last_stage();
+        match (std::mem::replace(self, next), next) {
+            (last, _) if last == next => {}
+            (Self::Running(_), Self::Running(_)) => system::shed_code(),
+            _ => system::shed_last_stage(),
         }
     }
 }

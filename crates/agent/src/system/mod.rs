@@ -35,7 +35,7 @@ pub use lookup::addresses_of;
 pub use memory::{KernelKills, default_parent_dir, free_memory_bytes, is_in_memory, mappable_bytes};
 use proc_file::field;
 pub use process::{Invocation, arguments_of, is_open_for_writing, start_time, variable_of};
-pub use resident::{SMALL_CACHES, shed_last_stage, stay_small, take_small_caches};
+pub use resident::{SMALL_CACHES, shed_code, shed_last_stage, stay_small, take_small_caches};
 use rustix::io::Errno;
 use rustix::process::{Pid, Resource, Rlimit, getrlimit, setrlimit, test_kill_process};
 pub use signals::{explain_signal, prepare_for_limits, stop_signals};

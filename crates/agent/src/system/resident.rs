@@ -9,7 +9,7 @@ use std::ptr::null_mut;
 use std::sync::OnceLock;
 
 use hashferry_control::code::{self, Trimmed};
-use hashferry_control::heap::return_free_pages;
+use hashferry_control::heap::{peak_rss_bytes, return_free_pages};
 use rustix::param::page_size;
 
 use super::field;
@@ -64,6 +64,15 @@ pub fn shed_last_stage() {
     return_free_pages();
     if TRIMMED.get().is_some() {
         shed_dead_frames();
+        code::shed();
+    }
+}
+
+/// Gives back only the code.
+pub fn shed_code() {
+    if TRIMMED.get().is_some() {
+        // The kernel's own figure could miss the size that is about to fall.
+        peak_rss_bytes();
         code::shed();
     }
 }

@@ -41,8 +41,10 @@ fn assert_falls(results: &[Value], with_small_agents: usize) {
 fn the_largest_process_falls_at_each_doubling() {
     if can_be_small() {
         let job = Scratch::new().run("example ising-10m").json();
-        let on = |machines: u32| solve(&job, &format!("-n {} --machines {machines} {SURE_COMMITS}", 16 * machines));
-        assert_falls(&[2, 4, 8].map(on), 2);
+        for (ranks, all_machines) in [(16, [2, 4, 8]), (4, [8, 16, 32])] {
+            let on = |machines| solve(&job, &format!("-n {} --machines {machines} {SURE_COMMITS}", ranks * machines));
+            assert_falls(&all_machines.map(on), 2);
+        }
     }
 }
 
@@ -91,14 +93,19 @@ fn an_agent_holds_no_pass() {
 fn the_leader_and_the_launcher_hardly_grow_with_the_machines() {
     let scratch = Scratch::new();
     scratch.write("job.json", synthetic("uniform", 10_000, 20, 5).to_string());
-    let heaps_kib = |machines: u32| {
+    // The resident peak, and then the heap, of the largest agent and of the launcher.
+    let sizes_kib = |machines: u32| {
         let options = format!("-n {machines} --machines {machines} --commit-every 2 --timeout 5min");
         let mut run = scratch.start_on_leash(&format!("solve job.json {options}"));
         run.hold_after_commit(1);
-        let heaps = [agents(&run.family()).filter_map(Process::heap_kib).max(), run.launcher().heap_kib()];
+        let family = run.family();
+        let sizes = [Process::peak_kib, Process::heap_kib]
+            .map(|size| [agents(&family).filter_map(size).max(), size(run.launcher())].map(Option::unwrap));
         run.kill_all();
-        heaps.map(Option::unwrap)
+        sizes.concat()
     };
-    let [few, many] = [32, 256].map(heaps_kib);
-    assert!(many[0] < few[0] + 1024 && many[1] < few[1] + 1024, "in KiB: {few:?}, then {many:?}");
+    let [few, many] = [32, 256].map(sizes_kib);
+    // With many machines, an agent also runs more code.
+    let most_growth_kib = [1536, 1024, 1024, 1024];
+    assert!((0..4).all(|at| many[at] < few[at] + most_growth_kib[at]), "in KiB: {few:?}, then {many:?}");
 }

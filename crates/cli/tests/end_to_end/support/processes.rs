@@ -65,6 +65,10 @@ impl Process {
         self.status_kib("RssAnon:")
     }
 
+    pub fn peak_kib(self) -> Option<u64> {
+        self.status_kib("VmHWM:")
+    }
+
     pub fn shared_kib(self) -> Option<u64> {
         self.status_kib("RssShmem:")
     }
