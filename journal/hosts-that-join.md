@@ -54,6 +54,10 @@ Hosts there have numbers of their own, apart from their places, so that a replac
 | `the last commit cannot be recovered`, with two joiners and both copies of a rank only away | The first rule was "a quorum, and no rank is known to be lacking". A place was given before the survey could know. | The last attempt must have found every rank without that host. |
 | `only half of the job's folders have a vote` | A host was replaced, and another lost its disk before the heir had caught up. The replaced one had a vote, and was turned away. | `--in-place-of` may displace a joiner that has yet to run, while the job waits. |
 | Two halves kept dropping each other's candidates. | Half of the hosts count as a quorum for speaking. | Only a majority drops one. |
+| A restart that took nobody in | The running attempt passed over a candidate that was cut off, and the gathering stopped at it, since a list has no gaps. | One function says which candidates can count. |
+
+That last one showed in 2 of 27,000 schedules, as two reported commits on different lines. That was a false alarm. A machine that is the whole list can report a commit and begin the next attempt in one step,
+and the simulation credited the commit to the new attempt. Both seeds pass with only that mended.
 
 One more was found on paper. Until the first commit on a longer list, a folder that enrols gets no vote on the shorter one, even as a replacement.
 So an idle job that had grown from three hosts to five could not outlast two of the three. It now owes a commit, which rank 0 makes on an empty request, as it does to mend an only copy.

@@ -7,6 +7,7 @@ use std::time::Duration;
 use super::{Leader, Turn};
 use crate::census::Census;
 use crate::host_list::{Application, Candidate, HostList, Role};
+use crate::membership::Membership;
 use crate::message::{Phase, Report};
 use crate::mutation::Mutation;
 use crate::recovery::{self, Ruling};
@@ -22,14 +23,25 @@ pub struct Joins {
     spared: Vec<u16>,
 }
 
-/// How many of these candidates an attempt can count beside the listed machines, on a majority of both lists.
-pub fn countable(config: &Config, list: &HostList, listed: &[&Report], candidates: &[&Report]) -> usize {
+/// How many of these candidates an attempt can count beside the listed machines, on a majority of both lists. That must
+/// not rest on a machine which may be left out.
+pub fn countable(
+    (config, list): (&Config, &HostList),
+    membership: &Membership,
+    listed: &[&Report],
+    candidates: &[&Report],
+    now: Duration,
+) -> usize {
+    let cuts = blame::cuts(&[listed, candidates].concat());
+    let is_linked = |report: &&Report| cuts.iter().all(|&(one, other, _)| ![one, other].contains(&report.from.machine));
+    let sound =
+        Vec::from_iter(listed.iter().copied().filter(is_linked).filter(|it| membership.excuse(it, now).is_none()));
     let can_go_on = |count: &usize| {
         let ruling =
-            recovery::rule(&config.on(list.counting(*count as u16)), &[listed, &candidates[..*count]].concat());
+            recovery::rule(&config.on(list.counting(*count as u16)), &[&sound, &candidates[..*count]].concat());
         matches!(ruling, Ruling::Found | Ruling::Resume(_))
     };
-    (1..=candidates.len()).rev().find(can_go_on).unwrap_or(0)
+    (1..=candidates.iter().copied().take_while(is_linked).count()).rev().find(can_go_on).unwrap_or(0)
 }
 
 impl Leader {
@@ -72,7 +84,7 @@ impl Leader {
         }
         let (membership, directive, lull) = (&self.membership, &self.directive, self.config.lull());
         let machines = self.list.names.len() as u16;
-        let mut listed = Vec::from_iter(membership.fresh(now, lull).filter(|report| report.from.machine < machines));
+        let listed = Vec::from_iter(membership.fresh(now, lull).filter(|report| report.from.machine < machines));
         // Hosts that are started together should cost one move.
         let are_needed = self.why_too_few(&listed).is_some() && now - membership.last_arrival > lull;
         let has_caught_up = |report: &Report| {
@@ -81,12 +93,7 @@ impl Leader {
         };
         let mut ready = membership.candidates(machines, now, lull);
         ready.truncate(ready.iter().take_while(|report| are_needed || has_caught_up(report)).count());
-        // A machine that may be left out must not be needed for the longer list's majority.
-        let cuts = blame::cuts(&[&listed[..], &ready].concat());
-        let is_cut = |machine: u16| cuts.iter().any(|&(one, other, _)| [one, other].contains(&machine));
-        ready.truncate(ready.iter().take_while(|report| !is_cut(report.from.machine)).count());
-        listed.retain(|report| membership.excuse(report, now).is_none() && !is_cut(report.from.machine));
-        let count = countable(&self.config, &self.list, &listed, &ready);
+        let count = countable((&self.config, &self.list), membership, &listed, &ready, now);
         self.put_on_trial(count as u16);
     }
 

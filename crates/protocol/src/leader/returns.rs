@@ -208,9 +208,15 @@ impl Attempt {
         });
         let mut candidates = membership.candidates(self.config.machines(), now, self.config.lull());
         candidates.truncate(candidates.iter().take_while(|it| !self.returns.put_off.contains(&it.from)).count());
-        let mut sound = here.clone();
-        sound.retain(|report| membership.excuse(report, now).is_none());
-        candidates.truncate(joins::countable(&self.config, &self.config.host_list(), &sound, &candidates));
+        if !candidates.is_empty() {
+            candidates.truncate(joins::countable(
+                (&self.config, &self.config.host_list()),
+                membership,
+                &here,
+                &candidates,
+                now,
+            ));
+        }
         here.extend(candidates);
         let cut: BTreeSet<_> = blame::cuts(&here).into_iter().flat_map(|(one, other, _)| [one, other]).collect();
         let can_help = |agent: &Ident| {

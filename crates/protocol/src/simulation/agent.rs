@@ -227,7 +227,11 @@ impl World {
             Action::Renumber(list, place) => self.renumber(machine, list, place),
             Action::Crew(order) => self.order(machine, order)?,
             Action::Tell(event) => {
-                let epoch = agent.node.told_epoch().or(agent.crew.as_ref().map(|crew| crew.epoch));
+                let (told, own) = (agent.node.told_epoch(), agent.crew.as_ref().map(|crew| crew.epoch));
+                // A machine that is the whole list can report a commit and begin the next attempt in one step.
+                let is_ahead =
+                    matches!(event, Event::Committed { .. }) && told.is_some_and(|it| !self.began.contains_key(&it));
+                let epoch = if is_ahead { own.or(told) } else { told.or(own) };
                 // Only the trial of a resize may be given up, whatever else is called a count.
                 let is_resizing = epoch.is_some_and(|epoch| self.oracle.is_resizing(epoch));
                 match (&event, epoch) {

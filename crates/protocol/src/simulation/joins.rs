@@ -463,6 +463,20 @@ fn random_schedules_with_joins_keep_every_promise() {
     assert_pass(0..200, |seed| run_schedule(seed, |_| {}));
 }
 
+/// A job on one host restarted for candidates that stood behind one which was cut off, and then went on without them.
+#[test]
+fn candidates_behind_one_that_is_cut_off_cost_no_restart() {
+    let mut world = running(18, 1, EACH_ROUND);
+    let (since, added) = (world.now, [(); 3].map(|()| world.join(Role::Worker)));
+    assert!(world.pass_until(TIMEOUT, |world| world.agents.iter().all(Option::is_some)).unwrap());
+    let first = *added.iter().find(|host| world.place_of(**host) == 1).unwrap();
+    world.agent(first).unwrap().node.note_stalls([(2, TIMEOUT)].into());
+    world.pass(5 * TIMEOUT).unwrap();
+    assert_eq!(world.attempts_since(since), 0);
+    world.agent(first).unwrap().node.note_stalls([].into());
+    assert!(world.pass_until(5 * TIMEOUT, |world| added.iter().all(|host| world.is_seated(*host))).unwrap());
+}
+
 #[test]
 fn random_joins_in_a_build_with_saves_and_parity_keep_every_promise() {
     assert_pass(0..100, |seed| run_schedule(seed, make_it_a_build));
