@@ -53,6 +53,8 @@ struct Load {
     awaited: usize,
     /// The next pass is swept before this one is read.
     is_left_unread: bool,
+    /// Some ranks may do that, and others not.
+    may_be_overtaken: bool,
 }
 
 /// A pass that has left, and is yet to be read.
@@ -129,7 +131,8 @@ impl Exchange {
             let is_left_unread = are_answers_late && has_more && own_terms >= pass_bytes;
             let askers = cargo.mail.askers.len() - std::mem::take(&mut late_askers);
             let awaited = cargo.mail.asked.len() - late_questions - unread.map_or(0, |unread| unread.awaited);
-            let load = Load { notices: sent..end, has_more, askers, awaited, is_left_unread };
+            let (notices, may_be_overtaken) = (sent..end, are_answers_late);
+            let load = Load { notices, has_more, askers, awaited, is_left_unread, may_be_overtaken };
             let pass = self.send(world, cargo, load, own_terms)?;
             sent = if cargo.mail.unsent.is_empty() || is_lean(world.size()) { 0 } else { end };
             late_questions = if are_answers_late { pass.questions } else { 0 };
@@ -157,9 +160,11 @@ impl Exchange {
 
     /// Sends the rows that the sweep has listed, some of the notices, and the answers that are due.
     fn send(&mut self, world: &mut World, cargo: &mut Cargo<'_>, load: Load, own_terms: usize) -> Result<Sent> {
-        let (Load { notices, has_more, askers, awaited, is_left_unread }, is_lean) = (load, is_lean(world.size()));
+        let Load { notices, has_more, askers, awaited, is_left_unread, may_be_overtaken } = load;
         measure(self, cargo, &cargo.mail.unsent.notices[notices.clone()], askers);
-        let (nearby, prompt_bytes) = (cargo.packing.ranks_of_a_home(), prompt_lane_bytes(world.size()));
+        let (nearby, is_lean) = (cargo.packing.ranks_of_a_home(), is_lean(world.size()));
+        // Late lanes can be fetched only if all ranks have begun the next post, or none has.
+        let prompt_bytes = if may_be_overtaken { usize::MAX } else { prompt_lane_bytes(world.size()) };
         let options = PostOptions { has_more, nearby, prompt_bytes, sums: &[], maxima: &[own_terms as u64] };
         let mut post = engine::post_with(world, &mut self.cursors, options)?;
         let asked = cargo.mail.asked.len();

@@ -39,6 +39,18 @@ fn crash_after(scratch: &Scratch, launch: &str, safe_points: usize) -> String {
     run.stderr()
 }
 
+fn stop_after(scratch: &Scratch, launch: &str, safe_points: usize) {
+    let (mut run, leash) = hold_after(scratch, launch, safe_points);
+    run.launcher().signal(Signal::TERM);
+    run.wait_for_log("commits and stops");
+    eventually("the stop", || {
+        leash.give(usize::from(leash.is_taut()));
+        sleep(Duration::from_millis(50));
+        run.has_ended().then_some(())
+    });
+    run.finish().expect(75, &[]);
+}
+
 /// Layers of rotations on a ring. There are over 3,000, and so over 45 stages.
 fn draw_job(rng: &mut Rng) -> Value {
     let (sites, stride) = (rng.usize(5..=7), rng.choice([1, 1, 20, 90]).unwrap());
@@ -82,12 +94,14 @@ fn draw_job(rng: &mut Rng) -> Value {
     job
 }
 
-/// All but the errors, whose probe goes by P, differ only by rounding.
+/// All but the errors and the growth, which go by P, differ only by rounding.
 fn assert_alike(one: &Value, other: &Value) {
     match (one, other) {
         (Value::Object(fields), Value::Object(others)) => {
             assert!(fields.keys().eq(others.keys()), "{one} should have the fields of {other}");
-            let compared = fields.iter().filter(|(name, _)| !name.ends_with("_error") && *name != "accuracy");
+            let compared = fields
+                .iter()
+                .filter(|(name, _)| !name.ends_with("_error") && !["accuracy", "growth"].contains(&name.as_str()));
             compared.for_each(|(name, field)| assert_alike(field, &others[name]));
         }
         (Value::Array(items), Value::Array(others)) if items.len() == others.len() => {
@@ -185,17 +199,19 @@ fn a_build_that_has_outgrown_its_budget_goes_on_with_more_processes_as_the_refus
 fn a_stopped_build_goes_on_with_over_64_processes() {
     let scratch = Scratch::new();
     scratch.write("job.json", scratch.run("example ising-200k").stdout);
-    let (mut run, leash) = hold_after(&scratch, "solve job.json -n 3 --dir state", 12);
-    run.launcher().signal(Signal::TERM);
-    run.wait_for_log("commits and stops");
-    eventually("the stop", || {
-        leash.give(usize::from(leash.is_taut()));
-        sleep(Duration::from_millis(50));
-        run.has_ended().then_some(())
-    });
-    run.finish().expect(75, &[]);
+    stop_after(&scratch, "solve job.json -n 3 --dir state", 12);
     let resized = scratch.run("solve job.json -n 67 --machines 2 --dir state --json --resize").expect(0, &[GOES_ON]);
     assert_like_a_new_job(&resized.json(), &scratch.json("solve job.json -n 3"));
+}
+
+/// The rows of a sheet go to few ranks, so the first stage has uneven lanes. Its ranks are large enough to run a pass ahead.
+#[test]
+fn ranks_that_run_ahead_stay_in_step_after_a_resize() {
+    let scratch = Scratch::new();
+    scratch.write("job.json", scratch.run("example ising-10m").stdout);
+    stop_after(&scratch, "solve job.json -n 8 --dir state", 19);
+    let resized = scratch.run("solve job.json -n 16 --dir state --json --resize").expect(0, &[GOES_ON]);
+    assert_like_a_new_job(&resized.json(), &scratch.json("solve job.json -n 4 --no-commit"));
 }
 
 #[test]
