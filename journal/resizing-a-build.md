@@ -56,8 +56,23 @@ That holds only for a propagator, which reads all old ranks before any cut. Anot
 
 **The pruning** is not taken over. Its plan has ranks and slots in every route, and the record is freed as it goes. So it would take a second kind of pruning.
 
+## Figures
+
+[The manual](../docs/growing.md#what-it-costs) has today's.
+
+| design | `ising-91m`, eight times the ranks | twice the ranks |
+| --- | --: | --: |
+| only the first ranks have directories | 0.34 | 0.34 |
+| every rank has one | 0.29 | 0.32 |
+
+Those are the resize's wall time over that of the work so far. Each is one run, and the two rows have other P and stages, so the gain is not certain.
+
+With `ising-10m` from 2 ranks to 8, a reader spent 2.3 times an heir's processor time, and waited a quarter as long again for its agent's reads.
+An heir's time went to fresh pages (23%), to look-ups (22%) and to filing zeros (12%). A reader's extra went to decoding zeros, and to merging answers into the links.
+
 ## What is left
 
-- Only the first ranks read, so a resize takes no less time on eight times the ranks than on twice as many. The others would have to read from another host's agent.
+- With a gradient, `ising-91m` takes about a third of the work so far, where the aim was a quarter. Reading ahead from the agent, and having the heirs decode zeros, are the next steps.
+- Only the first ranks read, so a resize takes little less time on eight times the ranks than on twice as many. The others would have to read from another host's agent.
 - The old ranks' files go to the hosts of the first ranks. With the same number of ranks on each host, they are there already.
 - Classes of old stages were sized for the old P, and the homes keep their bits.

@@ -370,6 +370,7 @@ so the code and tests that they name may be gone.
 - [A left-out host quit for its hung disk](a-left-out-host-quit-for-its-hung-disk.md)
 - [A healed cut stalled the job for as long again](a-healed-cut-stalled-as-long-again.md)
 - [Faults in a restore used up the restarts](faults-in-a-restore-used-up-the-restarts.md)
+- [A rank that ran a pass ahead met late lanes](H-a-pass-ahead-met-late-lanes.md)
 
 ## Broken bounds and promises
 
