@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
 """Times a day's work: 3 builds and 100 gradients, one after another, from launch to exit with default settings.
 
-The programs take turns on each job, and get the same points: a random walk from the job's own, with a build at each third.
-Each run prints a line of JSON. For separate machines, start the same command on every host, with HASHFERRY_SECRET set, and
-add `--follow` on all but the first.
+The programs take turns on each job, and get the same points: a random walk from the job's own, with a build at each
+third. Each run prints a line of JSON. For separate machines, start the same command on every host, with
+HASHFERRY_SECRET set, and add `--follow` on all but the first.
 """
 
 import argparse

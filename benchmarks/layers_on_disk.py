@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Times synthetic jobs with their layers in memory, and in turn under a budget that sends most of them to the disk.
 
-That budget is a quarter of a rank's layers, or the least that `plan` names if that is more. A cgroup holds the whole job to
-it, with the page cache. The script exits with 1 if the two give different bits.
+That budget is a quarter of a rank's layers, or the least that `plan` names if that is more. A cgroup holds the whole
+job to it, with the page cache. The script exits with 1 if the two give different bits.
 """
 
 import argparse
@@ -40,7 +40,9 @@ def layer_bytes(result: Result) -> int:
 
 def compare(args: argparse.Namespace, name: str, path: Path) -> None:
     job = [str(path), "-n", str(args.processes)]
-    refusal = subprocess.run([args.hashferry, "plan", *job, "--json", "--memory=3MiB"], capture_output=True, check=False)
+    refusal = subprocess.run(
+        [args.hashferry, "plan", *job, "--json", "--memory=3MiB"], capture_output=True, check=False
+    )
     least_bytes = json.loads(refusal.stdout)["peak_rss_bytes"]
     for _ in range(args.repeats):
         ample = ask([args.hashferry, "solve", *job])
