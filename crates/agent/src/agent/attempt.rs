@@ -428,9 +428,14 @@ impl Attempt {
         let task = view.progress.and_then(|progress| progress.step).map(|step| step.task);
         let is_building = self.crew.is_building();
         let has_copies = self.layout.buddy(fixtures.site.machine).is_some();
-        let is_evaluating = !is_building && has_copies && matches!(task, Some(Task::Evaluation | Task::Errors));
-        // An evaluation's state does not grow.
-        let unforeseen_bytes = if is_evaluating { 0 } else { unforeseen_bytes };
+        let is_evaluating = !is_building && has_copies && !view.is_idle && task.is_some_and(|it| it <= Task::Errors);
+        let forecast_bytes = view.forecast.any_cut_bytes.unwrap_or(0);
+        let unforeseen_bytes = match task {
+            _ if !is_evaluating => unforeseen_bytes,
+            // The forecast is still the build's. An evaluation adds about as much as its plan has, and then does not grow.
+            Some(Task::Build | Task::Pruning) => forecast_bytes.max(view.uncopied_bytes),
+            _ => 0,
+        };
         DiskRoom {
             is_building,
             is_pruning: task == Some(Task::Pruning),
@@ -438,7 +443,7 @@ impl Attempt {
             awaited_bytes: view.uncopied_bytes * self.crew.io_threads() * self.copied_permille / 1000,
             free_bytes: share_of_disk(fixtures),
             stored_bytes: self.store.as_ref().map_or(0, |store| store.live_bytes()),
-            save_bytes: self.crew.io_threads() * (view.forecast.any_cut_bytes.unwrap_or(0) + unforeseen_bytes),
+            save_bytes: self.crew.io_threads() * (forecast_bytes + unforeseen_bytes),
             copies: 1 + u64::from(has_copies),
             dealers: self.dealers,
             cover: self.cover_sizes,
