@@ -1,6 +1,8 @@
 //! The forms in which hashferry's engines store and look up keys and small numbers.
 
 #[cfg(target_arch = "x86_64")]
+mod avx2;
+#[cfg(target_arch = "x86_64")]
 mod avx512;
 pub mod batch;
 pub mod bits;

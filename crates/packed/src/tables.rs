@@ -299,6 +299,10 @@ pub fn sum_by_gate<const L: usize>(masks: &[u64], numbers: &[Lanes<L>], sums: &m
     if L == 1 && super::avx512::sum_by_gate(masks, numbers.as_flattened(), sums.as_flattened_mut()) {
         return;
     }
+    #[cfg(target_arch = "x86_64")]
+    if L == 1 && super::avx2::sum_by_gate(masks, numbers.as_flattened(), sums.as_flattened_mut()) {
+        return;
+    }
     sum_portably(masks, numbers, sums);
 }
 
@@ -391,6 +395,10 @@ mod tests {
             sum_by_gate(&masks, &numbers, &mut chosen);
             sum_portably(&masks, &numbers, &mut portable);
             prop_assert_eq!(chosen.as_bytes(), portable.as_bytes());
+            #[cfg(target_arch = "x86_64")]
+            if crate::avx2::sum_by_gate(&masks, numbers.as_flattened(), portable.as_flattened_mut()) {
+                prop_assert_eq!(chosen.as_bytes(), portable.as_bytes());
+            }
             let mut together = [[0.0; 4]; 64];
             sum_by_gate(&masks, &numbers.iter().map(|&[number]| [number; 4]).collect::<Vec<_>>(), &mut together);
             let (mut whole, whole_of) = ([[9.0]; 64], |number: f64| (1e12 * number).round());

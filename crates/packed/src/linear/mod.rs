@@ -49,9 +49,9 @@ impl WordMap {
 
     /// Takes the image of each bit.
     pub fn set(&mut self, images: &[u64; 64]) {
-        match self.form {
+        match &mut self.form {
             #[cfg(target_arch = "x86_64")]
-            Form::Matrices(proof) => gfni::set(proof, self.tables.lend(images), images),
+            Form::Matrices(proof) => gfni::set(*proof, self.tables.lend(images), images),
             #[cfg(target_arch = "x86_64")]
             Form::Shuffles(shuffles) => shuffles.set(self.tables.lend(images), images),
             Form::Tables => self.tables.set(images),
@@ -90,7 +90,9 @@ mod tests {
 
         #[test]
         fn every_form_adds_the_images_of_the_bits(words in vec(stretches(0..90), 0..6), images in vec(stretches(8..9), 16)) {
-            let (words, images) = (words.concat(), images.concat());
+            // Every other byte of a word changes only some quarters of an image.
+            let banded = |(image, bit): (u64, u32)| if bit / 8 % 2 == 0 { image } else { image & 0xFFFFF << (bit % 59 / 8 * 7) };
+            let (words, images) = (words.concat(), Vec::from_iter(images.concat().into_iter().zip(0..).map(banded)));
             for form in Form::all() {
                 let mut map = WordMap { form, ..WordMap::empty() };
                 for images in images.as_chunks().0 {
