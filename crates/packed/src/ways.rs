@@ -48,6 +48,10 @@ forks! {
     LightGroups,
     /// Groups are placed by a table of demand, and not by pressures: up to 64 ranks, or after an uneven stage.
     TabledDemand,
+    /// The heaviest groups are dealt out one by one: in a deep and narrow build.
+    HeavyGroups,
+    /// Blocks may be larger, as outputs wait far: through over 16 stages, in a plan with keys.
+    FarWaits,
     /// Groups are not packed: on one rank.
     UnpackedGroups,
     /// A block's arrays are freed early: over 2,048 visits.
@@ -70,7 +74,7 @@ forks! {
     ManyTermValues,
     /// Those take several reductions: over 512.
     SeveralReductions,
-    /// An output waits past the end of its band of 4,096 gates.
+    /// An output waits past the end of its band of 4,096 gates, on a rank with no panels.
     WaitPastBand,
     /// It waits through over 64 stages.
     LongWait,
@@ -78,10 +82,10 @@ forks! {
     RoomForMasks,
     /// Its outputs wait by panels of distinct tests, and not by stages: if that takes fewer masks and tables.
     Panels,
-    /// Some of those wait past the end of their band.
-    PanelsPastBand,
     /// It has room to keep a panel's masks.
     RoomForPanelMasks,
+    /// The flows of waiting by stages are summed by gate until the band ends: if there are panels, and no legs.
+    FlowsByGate,
     /// The cache has room for a stage's gates: 256 KiB at least.
     RoomForWindow,
     /// A block's losses are the difference of two norms: with no noise, and losses far over rounding.

@@ -50,6 +50,14 @@ pub fn block_visits(own_terms: u64, words: usize) -> usize {
 /// Larger blocks have longer runs, which gains a tenth. Their scratch may take a byte for each of the rank's terms.
 const TERMS_PER_BLOCK_VISIT: u64 = 128;
 
+/// A block pays for each stage that any of its outputs waits through, as much as for a hundred outputs. If those are more than
+/// this, it goes by the visits of its rank's record and plan, and its scratch may take half a byte for each.
+pub const FAR_WAIT_STAGES: usize = 16;
+
+pub fn far_block_visits(own_visits: u64, words: usize) -> usize {
+    block_visits(own_visits / 2, words)
+}
+
 /// A replay rounds values and adjoints to 0 below this. It scales the observable and the worths to a largest entry of
 /// about 1, and no double has a tangent above 1e19, so what a derivative loses is below 1e-41.
 pub const NEGLIGIBLE_IN_REPLAY: f64 = 1e-60;
@@ -147,7 +155,7 @@ pub fn large_block_visits(record_visits: u64) -> usize {
     if record_visits < FEW_VISITS { BLOCK_VISITS } else { usize::MAX }
 }
 
-/// What a replay may spend on windows that it need not read again, besides an eighth of its other memory.
+/// What a replay may spend on windows that it need not read again, besides a quarter of its other memory.
 pub const WINDOW_CACHE_BYTES: u64 = 256 << 10;
 
 /// Or this much for each time that one of its stages needs a later one's window, if that is more. It takes about 200 stages

@@ -50,10 +50,20 @@ fn passes_that_meet_keep_their_bits_through_cuts_in_both_halves() {
     assert_eq!(result_bits(&resumed), result_bits(&whole));
 }
 
-/// The weak fields make few pairs, so most outputs wait through all of them, by panels.
 #[test]
 fn long_waits_keep_their_bits_through_cuts_and_in_shared_passes() {
-    let (qubits, weak) = (12, 96..1500);
+    check_long_waits(1500, 5);
+}
+
+/// The gates' flows then become slopes once for their own band, and again after each sweep.
+#[test]
+fn so_do_waits_through_three_bands() {
+    check_long_waits(8300, 33);
+}
+
+/// The weak fields make few pairs, so most outputs wait through all of them, by panels. It is cut after every so many steps.
+fn check_long_waits(weak_end: usize, steps: usize) {
+    let (qubits, weak) = (12, 96..weak_end);
     let gate = |number: usize| {
         let string = match (number % qubits, number / qubits % 4) {
             (qubit, 0) => format!("Z{qubit} Z{}", (qubit + 1) % qubits),
@@ -75,7 +85,7 @@ fn long_waits_keep_their_bits_through_cuts_and_in_shared_passes() {
     assert_close(&job, &scratch.json("reference job.json"), &whole);
     let trace = fs::read_to_string(scratch.path("whole-traces/0")).unwrap();
     let before = trace.lines().position(|line| line.contains("replay inputs")).unwrap();
-    let mut stops = [before].into_iter().chain(std::iter::repeat(5));
+    let mut stops = [before].into_iter().chain(std::iter::repeat(steps));
     let resumed = stops.find_map(|every| rehearse(&scratch, "-n 2", "cut", every)).unwrap();
     assert_eq!(resumed["evaluations"], whole["evaluations"]);
     job["evaluate_at"] = json!([points[1]]);

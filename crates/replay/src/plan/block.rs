@@ -256,8 +256,8 @@ impl Block {
 
     /// The stages after this one that some output waits through, each with the visits that do.
     #[inline(always)]
-    pub fn waits(&self, stage: usize) -> impl Iterator<Item = (usize, Front)> {
-        (stage + 1..).map(|later| (later, self.waiting_past(later))).take_while(|(_, front)| front.visits > 0)
+    pub fn waits(&self, stage: usize) -> impl DoubleEndedIterator<Item = (usize, Front)> {
+        self.fronts(stage).flat_map(|(stages, front)| stages.map(move |later| (later, front)))
     }
 }
 

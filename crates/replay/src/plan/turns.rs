@@ -167,9 +167,10 @@ impl TurnCache {
         let tests_bytes = circuit.words() * size_of::<(usize, [u64; 64])>();
         let all_bytes = stages * (TURNS_BYTES + tests_bytes) + GATE_BYTES * circuit.gate_count();
         let waits_bytes = (WINDOW_BYTES_PER_WAIT * self.waits).min(all_bytes as u64);
-        let room_bytes = (WINDOW_CACHE_BYTES + served_bytes / 8).max(waits_bytes);
+        let room_bytes = (WINDOW_CACHE_BYTES + served_bytes / 4).max(waits_bytes);
         // Legs take no more than their stages do.
-        let room_bytes = room_bytes.min(256 * circuit.gate_count() as u64).min(2 * all_bytes as u64);
+        let most_bytes = (256 * circuit.gate_count()).min(all_bytes << u32::from(self.legs.is_some()));
+        let room_bytes = room_bytes.min(most_bytes as u64);
         let table_bytes = ((circuit.words() + 2) * Masker::WORD_BYTES) as u64;
         self.room_bytes = self.room_bytes.max(room_bytes);
         self.near_stages = stages.min((served_bytes / 8 / table_bytes) as usize);

@@ -86,7 +86,18 @@ impl Compiler {
         }
     }
 
-    pub fn start_stage(&mut self) -> Result<()> {
+    /// Whether a replay finds the masks of the stages that outputs wait through. Call it once a stage has started.
+    pub fn has_masks(&self, context: Context) -> bool {
+        matches!(self.distinct, Some(None)) && !context.is_called
+    }
+
+    pub fn start_stage(&mut self, circuit: &Circuit, context: Context) -> Result<()> {
+        if self.distinct.is_none() {
+            self.distinct = Some(DistinctAngles::of(circuit)?.filter(|_| !context.is_called));
+            self.kinds = stored_kinds(circuit)?;
+            self.cache.wanted = if self.kinds.is_empty() { Wanted::All } else { Wanted::Rotations };
+            self.channels.iter_mut().for_each(|cache| cache.wanted = Wanted::Channels);
+        }
         (self.outputs, self.gates) = (None, 0);
         self.exits.set_len(0)
     }
@@ -95,12 +106,6 @@ impl Compiler {
     pub fn add(&mut self, parcels: &mut Parcels, target: &mut Target<'_>) -> Result<()> {
         if parcels.bytes.is_empty() && parcels.drafts.in_use().is_empty() {
             return Ok(());
-        }
-        if self.distinct.is_none() {
-            self.distinct = Some(DistinctAngles::of(target.circuit)?.filter(|_| !target.context.is_called));
-            self.kinds = stored_kinds(target.circuit)?;
-            self.cache.wanted = if self.kinds.is_empty() { Wanted::All } else { Wanted::Rotations };
-            self.channels.iter_mut().for_each(|cache| cache.wanted = Wanted::Channels);
         }
         write_blocks(self, parcels, target)
     }

@@ -11,6 +11,7 @@ mod draft;
 mod ends;
 mod exchange;
 mod gather;
+mod heavy;
 mod lane;
 mod moving;
 mod parcel;
@@ -28,6 +29,7 @@ mod wish;
 
 use hashferry_core::engine::KeptPages;
 use hashferry_core::{Buffer, Ends, Result, Save, World, engine};
+use hashferry_packed::ways::Fork;
 use serde::{Deserialize, Serialize};
 
 use self::compile::{Compiler, Target};
@@ -42,8 +44,8 @@ use self::select::Selector;
 use self::source::Selection;
 use self::waiting::Waiting;
 use super::limits::{
-    FEW_VISITS, LARGE_STAGE_BYTES, LARGEST_LOT_BYTES, block_visits, is_deep_and_narrow, large_block_visits, move_bytes,
-    turn_bytes,
+    FAR_WAIT_STAGES, FEW_VISITS, LARGE_STAGE_BYTES, LARGEST_LOT_BYTES, MOST_TABLED_RANKS, block_visits,
+    far_block_visits, is_deep_and_narrow, large_block_visits, move_bytes, turn_bytes,
 };
 use super::plan::{Outputs, Plan};
 use super::record::{Ids, Record, RecordReader};
@@ -293,7 +295,14 @@ impl Prune {
         reader.start(record);
         let (mut selection, inputs) =
             (Selection { record, reader, waiting, users, used: 0, untaken, selector }, &mut position.inputs);
-        let usual_visits = block_visits(position.terms / u64::from(world.size()), circuit.words());
+        compiler.start_stage(circuit, context)?;
+        let mut usual_visits = block_visits(position.terms / u64::from(world.size()), circuit.words());
+        let furthest = plan.stages.len().checked_sub(1).map_or(0, |next| plan.stages.get(next).outputs.furthest);
+        if Fork::FarWaits.take(compiler.has_masks(context) && furthest as usize > stage + FAR_WAIT_STAGES) {
+            usual_visits = usual_visits.max(far_block_visits(recorded.first_visit + *inputs, circuit.words()));
+        }
+        parcels.deals_heavy = world.size() as usize <= MOST_TABLED_RANKS
+            && is_deep_and_narrow(context.last, position.terms, circuit.words());
         let (block_visits, large_visits, rules) = match rules {
             Rules::OfAlgebra(algebra) => (usual_visits, large_visits.max(usual_visits), Rules::OfAlgebra(algebra)),
             Rules::Rotations => (usual_visits, large_visits.max(usual_visits), Rules::Rotations),
@@ -301,7 +310,6 @@ impl Prune {
         };
         let mut target = Target { context, circuit, window, block_visits, large_visits, plan, inputs, requests, rules };
         let mut kept = Kept { has_requests: true, has_round: true };
-        compiler.start_stage()?;
         parcels.drafts.block_visits = block_visits;
         for pass in 0.. {
             let least_bytes = if position.is_all_gathered { LARGEST_LOT_BYTES as usize } else { 0 };

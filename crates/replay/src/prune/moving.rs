@@ -6,6 +6,7 @@ use hashferry_packed::ways::Fork;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use super::draft::{KeptPair, VISIT_BYTES};
+use super::heavy;
 use super::parcel::{self, Context, Group, Members};
 use super::placement::Placement;
 use super::pressure::Pressures;
@@ -41,6 +42,8 @@ pub struct Parcels {
     pub draft_bytes: u64,
     /// Whether this rank has groups left for another pass, and after the move whether any has.
     pub has_more: bool,
+    /// Whether the [`heavy`] groups are dealt out one by one. All ranks must agree.
+    pub deals_heavy: bool,
 }
 
 impl Parcels {
@@ -58,6 +61,7 @@ impl Parcels {
             first: 0,
             draft_bytes: 0,
             has_more: false,
+            deals_heavy: false,
         }
     }
 
@@ -124,23 +128,33 @@ impl Parcels {
 
     fn place_by_table(&mut self, world: &mut World, most_moved: u32) -> Result<()> {
         let mut placement = Placement::new(world.budget(), world.size())?;
-        for label in self.labels.iter_mut() {
-            if label.weight > most_moved {
-                label.wish = Wish { rank: world.rank(), strength: 255, ..label.wish };
-            }
-            placement.add(label.wish, label.weight);
+        let each = if Fork::HeavyGroups.take(self.deals_heavy) { heavy::entries_per_rank(world.size()) } else { 0 };
+        let listed =
+            if each > 0 { heavy::choose(self.labels.iter().map(|label| label.weight), each) } else { Vec::new() };
+        let (mut entries, first) = (vec![[0.0; 2]; each * world.size() as usize], each * world.rank() as usize);
+        for label in self.labels.iter_mut().filter(|label| label.weight > most_moved) {
+            label.wish = Wish { rank: world.rank(), strength: 255, ..label.wish };
         }
-        let (entries, demand) = (placement.demand.len(), &mut placement.demand);
+        for (&number, entry) in listed.iter().zip(&mut entries[first..]) {
+            let label = &mut self.labels[number];
+            *entry = heavy::entry(std::mem::take(&mut label.weight), label.wish);
+        }
+        self.labels.iter().for_each(|label| placement.add(label.wish, label.weight));
+        let (end, demand) = (placement.demand.len(), &mut placement.demand);
         demand.push(self.has_more.into())?;
+        demand.extend_from_slice(entries.as_flattened())?;
         world.all_reduce(demand, |a, b| a + b)?;
-        self.has_more = demand[entries] > 0.0;
-        demand.truncate(entries);
-        if Fork::LightGroups.take(placement.settle()? < LEAST_MOVED_WEIGHT) {
+        self.has_more = demand[end] > 0.0;
+        entries.as_flattened_mut().copy_from_slice(&demand[end + 1..]);
+        demand.truncate(end);
+        let (mean, ranks) = placement.settle(&entries)?;
+        if Fork::LightGroups.take(mean < LEAST_MOVED_WEIGHT) {
             return Ok(());
         }
         for (label, number) in self.labels.iter_mut().zip(0..).filter(|(label, _)| label.weight <= most_moved) {
             label.wish.rank = placement.place(label.wish, self.first ^ number);
         }
+        listed.iter().zip(&ranks[first..]).for_each(|(&number, &rank)| self.labels[number].wish.rank = rank);
         drop(placement);
         self.send(world)
     }

@@ -7,6 +7,7 @@
 use hashferry_core::{Budget, Buffer, Result};
 use hashferry_packed::bits::mix;
 
+use super::heavy;
 use super::wish::Wish;
 use crate::limits::{RANK_CAPACITY, strengths};
 
@@ -19,13 +20,15 @@ pub struct Placement {
     capacity: f32,
     /// The demand for each inner node's ranks less their capacity, at the first rank of its upper half.
     excesses: Buffer<f32>,
+    /// What the heavy groups take of each rank's capacity, if any are listed.
+    taken: Vec<f32>,
 }
 
 impl Placement {
     pub fn new(budget: &Budget, processes: u32) -> Result<Self> {
         let (ranks, strengths) = (processes as usize, strengths(processes));
         let demand = Buffer::zeroed(budget, ranks * strengths + 1)?;
-        Ok(Self { ranks, strengths, demand, capacity: 0.0, excesses: Buffer::new(budget) })
+        Ok(Self { ranks, strengths, demand, capacity: 0.0, excesses: Buffer::new(budget), taken: Vec::new() })
     }
 
     fn entry(&self, wish: Wish) -> usize {
@@ -40,10 +43,21 @@ impl Placement {
         self.demand[entry] += weight as f32;
     }
 
-    /// Call it once the demand is that of all ranks. Returns the mean weight of a rank.
-    pub fn settle(&mut self) -> Result<f32> {
-        let mean = (self.demand.iter().map(|&weight| f64::from(weight)).sum::<f64>() / self.ranks as f64) as f32;
+    /// Call it once the demand is that of all ranks. Returns the mean weight of a rank, and the ranks of the `heavy` groups,
+    /// which are in no demand.
+    pub fn settle(&mut self, heavy: &[heavy::Entry]) -> Result<(f32, Vec<u32>)> {
+        let weights = self.demand.iter().chain(heavy.iter().map(|[weight, _]| weight));
+        let (mean, mut ranks) =
+            ((weights.map(|&weight| f64::from(weight)).sum::<f64>() / self.ranks as f64) as f32, Vec::new());
         self.capacity = RANK_CAPACITY * mean;
+        if !heavy.is_empty() {
+            self.taken = vec![0.0; self.ranks];
+            ranks = heavy::deal(heavy, self.capacity, &mut self.taken);
+        }
+        for (taken, of_rank) in self.taken.iter_mut().zip(self.demand.chunks_mut(self.strengths)) {
+            *taken = taken.min(self.capacity);
+            of_rank[0] += *taken;
+        }
         for of_rank in self.demand.chunks_mut(self.strengths) {
             (1..of_rank.len()).for_each(|weaker| of_rank[weaker] += of_rank[weaker - 1]);
         }
@@ -53,7 +67,7 @@ impl Placement {
                 self.excesses[first + half] = self.excess(first, half) + self.excess(first + half, half);
             }
         }
-        Ok(mean)
+        Ok((mean, ranks))
     }
 
     /// Of the node with so many ranks from `first` on.
@@ -78,8 +92,9 @@ impl Placement {
         let (mut first, mut ranks) = (0, self.excesses.len());
         if wish.strength > 0 {
             let (rank, entry) = (wish.rank as usize, self.entry(wish));
+            let taken = self.taken.get(rank).copied().unwrap_or(0.0);
             let (start, end) =
-                (if entry > rank * self.strengths { self.demand[entry - 1] } else { 0.0 }, self.demand[entry]);
+                (if entry > rank * self.strengths { self.demand[entry - 1] } else { taken }, self.demand[entry]);
             if end <= self.capacity || start + draw() * (end - start) < self.capacity {
                 return wish.rank;
             }
@@ -104,7 +119,7 @@ mod tests {
     fn place_all(processes: u32, wishes: &[Wish]) -> Vec<u32> {
         let mut placement = Placement::new(&Budget::unlimited(), processes).unwrap();
         wishes.iter().for_each(|&wish| placement.add(wish, 1));
-        placement.settle().unwrap();
+        placement.settle(&[]).unwrap();
         wishes.iter().zip(0..).map(|(&wish, number)| placement.place(wish, mix(number))).collect()
     }
 

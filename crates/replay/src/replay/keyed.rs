@@ -125,7 +125,13 @@ impl Keyed {
             + self.waiting.as_ref().map_or(0, Waiting::lane_bytes)
     }
 
-    /// On the way back, it leaves the cosines of the stages from `band_end` on to [`sweep`].
+    /// Where the slopes of a band's outputs end, and their far flows begin. With panels every gate has a sum of its own, so no
+    /// flow need be kept.
+    pub fn far_stage(&self, band_end: usize, last: usize) -> usize {
+        if self.waiting.is_some() { last } else { band_end }
+    }
+
+    /// On the way back, it leaves the cosines from the [far stage](Self::far_stage) on to [`sweep`].
     pub fn run<const L: usize>(
         &mut self,
         scratch: &mut Scratch,
@@ -133,7 +139,7 @@ impl Keyed {
         course: Course<'_>,
         (number, band_end): (usize, usize),
     ) -> Result<()> {
-        let turns = self.cache.get(course, number)?;
+        let (turns, band_end) = (self.cache.get(course, number)?, self.far_stage(band_end, course.last));
         self.shifts.resize(turns.window.len())?;
         self.shifts.unpack(stage.contents.table);
         let cosines = |turns: &Turns, entries: &mut [Lanes<L>]| entries.copy_from_slice(turns.cosines());
@@ -243,8 +249,9 @@ impl<const L: usize, F: Fn(&Turns, &mut [Lanes<L>])> Loaded<'_, L, F> {
         }
         of_roots.fill([1.0; L]);
         let (mut roots_are_scaled, kept_waits) = (false, waits.len() - block.visits());
-        for ((later, front), wait) in block.waits(self.stage).zip(0..) {
-            if let Some(lookup) = self.lookups.unless_blank(later)? {
+        for (stages, front) in block.fronts(self.stage) {
+            for later in stages.clone() {
+                let Some(lookup) = self.lookups.unless_blank(later)? else { continue };
                 let masks = find_waiting((block, groups), lookup, front, &mut waits[self.kept.masks..]);
                 if WITHOUT_NOISE {
                     leave_out_channels(&lookup.turns, masks);
@@ -254,14 +261,16 @@ impl<const L: usize, F: Fn(&Turns, &mut [Lanes<L>])> Loaded<'_, L, F> {
                 factors.iter_mut().for_each(|factor| *factor = rounded(*factor, self.least));
                 roots_are_scaled |= lookup.is_by_root();
                 // They form a stack, from which `add_slopes` takes only those of its own band.
-                let is_far = Fork::WaitPastBand.take(later >= self.band_end) | Fork::LongWait.take(wait >= u64::BITS);
+                let wait = later - self.stage - 1;
+                let is_far =
+                    Fork::WaitPastBand.take(later >= self.band_end) | Fork::LongWait.take(wait >= u64::BITS as usize);
                 if !is_far && Fork::RoomForMasks.take(self.kept.masks + masks.len() <= kept_waits) {
                     self.kept.masks += masks.len();
                     *(if lookup.is_by_root() { &mut self.kept.by_root } else { &mut self.kept.by_visit }) |= 1 << wait;
                 }
             }
             if roots_are_scaled {
-                let done = block.waiting_past(later + 1).visits..front.visits;
+                let done = block.waiting_past(stages.end).visits..front.visits;
                 for (factor, &root) in factors[done.clone()].iter_mut().zip(&groups.roots()[done]) {
                     *factor = times(*factor, of_roots[root as usize]);
                 }
@@ -322,19 +331,14 @@ impl<const L: usize, F: Fn(&Turns, &mut [Lanes<L>])> Factors<L> for Loaded<'_, L
         let (flows, of_roots, mut summed) = (&flows[block.ends.len()..], by_root.as_chunks_mut::<L>().0, 0);
         far_flows.extend_from_slice(flows[..block.waiting_past(self.band_end).visits].as_flattened())?;
         if let (Some(waiting), panels @ 1..) = (&mut self.waiting, self.kept.panels) {
-            Fork::PanelsPastBand.take(block.furthest() > self.band_end);
             let (stage, shifts) = (self.stage, self.lookups.sources().2);
-            waiting::add_flows(
-                waiting,
-                Outputs { block, groups, stage, shifts, panels, masks: waits },
-                flows,
-                self.band_end,
-            );
+            waiting::add_flows(waiting, Outputs { block, groups, stage, shifts, panels, masks: waits }, flows);
             return Ok(());
         }
         of_roots.fill([0.0; L]);
-        for (wait, later) in (self.stage + 1..block.furthest().min(self.band_end)).enumerate().rev() {
-            let (front, bit) = (block.waiting_past(later), 1u64.checked_shl(wait as u32).unwrap_or(0));
+        let mut sink = Sink::new(gradient, self.waiting.as_deref_mut(), self.lookups.sources().1);
+        for (later, front) in block.waits(self.stage).rev().skip_while(|&(later, _)| later >= self.band_end) {
+            let bit = 1u64.checked_shl((later - self.stage - 1) as u32).unwrap_or(0);
             let (turns, masks, is_by_visit) = if (self.kept.by_visit | self.kept.by_root) & bit != 0 {
                 let (end, is_by_visit) = (self.kept.masks, self.kept.by_visit & bit != 0);
                 self.kept.masks -= if is_by_visit { front.visits } else { front.roots };
@@ -353,7 +357,7 @@ impl<const L: usize, F: Fn(&Turns, &mut [Lanes<L>])> Factors<L> for Loaded<'_, L
                 }
                 summed = front.visits;
             }
-            add_flows(&turns, masks, &(if is_by_visit { flows } else { &*of_roots })[..masks.len()], gradient);
+            sink.add(&turns, masks, &(if is_by_visit { flows } else { &*of_roots })[..masks.len()]);
         }
         Ok(())
     }
@@ -380,6 +384,36 @@ fn find_waiting<'a, J: Join>(
 fn leave_out_channels(turns: &Turns, masks: &mut [u64]) {
     let rotations = !turns.window.channels();
     masks.iter_mut().for_each(|mask| *mask &= rotations);
+}
+
+/// Takes the flows through the stages that outputs wait through.
+enum Sink<'a, 'b, const L: usize> {
+    Slopes(&'a mut Slopes<'b, L>),
+    /// A sum for each gate, which becomes a slope when its band is [left](Waiting::leave), and again after each earlier band.
+    ByGate(&'a mut [Lanes<L>]),
+}
+
+impl<'a, 'b, const L: usize> Sink<'a, 'b, L> {
+    #[inline(always)]
+    fn new(gradient: &'a mut Slopes<'b, L>, waiting: Option<&'a mut Waiting>, cache: &TurnCache) -> Self {
+        // A leg does not know its gates' numbers. A plan with legs has only one band.
+        let waiting = waiting.filter(|_| cache.legs.is_none());
+        Fork::FlowsByGate.take(waiting.is_some());
+        waiting.map_or(Self::Slopes(gradient), |waiting| Self::ByGate(waiting.flows.as_chunks_mut().0))
+    }
+
+    #[inline(always)]
+    fn add(&mut self, turns: &Turns, masks: &[u64], flows: &[Lanes<L>]) {
+        match self {
+            Self::Slopes(gradient) => add_flows(turns, masks, flows, gradient),
+            Self::ByGate(_) if turns.varied == 0 => {}
+            Self::ByGate(all) => {
+                let (own, mut sums) = (&mut all[turns.first_gate..][..turns.window.len()], [[0.0; L]; STAGE_GATES]);
+                sum_by_gate(masks, flows, &mut sums);
+                own.iter_mut().zip(sums).for_each(|(sum, more)| *sum = zip(*sum, more, |sum, more| sum + more));
+            }
+        }
+    }
 }
 
 /// Adds the slopes of the cosines in the first masks.

@@ -53,7 +53,7 @@ impl ScratchSizes {
                 scratch.damping.load::<1>(packed.rates)?;
                 if let Scaling::Keyed(keyed) = scaling {
                     keyed.make_room(&scratch.block)?;
-                    band_flows += scratch.block.waiting_past(band_end).visits;
+                    band_flows += scratch.block.waiting_past(keyed.far_stage(band_end, plan.stages.len())).visits;
                     far_flows = far_flows.max(band_flows);
                 }
             }

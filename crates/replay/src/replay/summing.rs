@@ -2,7 +2,8 @@
 //!
 //! An output may wait through the gates of later bands, whose sums have left the rank by the time that its flow is
 //! known. So that flow is kept until the backward pass leaves the output's band. A *sweep* then takes the kept flows
-//! through one later band, and those sums are added up in their turn.
+//! through one later band, and those sums are added up in their turn. A rank with [panels](super::waiting) has a sum for
+//! every gate, so its sweeps only turn those into slopes.
 
 use std::ops::Range;
 
@@ -63,11 +64,18 @@ impl Replay {
         let [sums, lost] = [&mut self.sums, &mut self.lost].map(|numbers| &mut numbers.as_chunks_mut::<L>().0[1..]);
         let mut gradient = Slopes { sums, lost, first_gate };
         for stage in left.clone().rev() {
+            // A rank with panels has none, but for the first that an earlier release has kept in this pass.
+            if first_flow * L == keyed.far_flows().len() {
+                break;
+            }
             let Some(contents) = self.readers[0].open(plan.stage_and_next(stage, Direction::Backward))? else {
                 continue;
             };
             let sweep = Sweep { course, contents, stage, band_end: left.end, later_band: later_band.clone() };
             first_flow = keyed::sweep(keyed, &mut self.scratch.block, sweep, first_flow, &mut gradient)?;
+        }
+        if let Some(waiting) = &mut keyed.waiting {
+            waiting.leave((course, &mut keyed.cache), later_band.clone(), &mut gradient)?;
         }
         self.unswept.start = later_band.end;
         if self.unswept.is_empty() {

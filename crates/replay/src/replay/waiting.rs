@@ -59,7 +59,7 @@ impl Waiting {
         self.known.fill(0);
     }
 
-    /// Turns the flows through a band's gates into slopes, once all of its stages have run.
+    /// Turns the flows through a band's gates into slopes, once all of its stages, or of an earlier band's, have run.
     pub fn leave<const L: usize>(
         &mut self,
         (course, cache): (Course<'_>, &mut TurnCache),
@@ -67,11 +67,12 @@ impl Waiting {
         gradient: &mut Slopes<'_, L>,
     ) -> Result<()> {
         for stage in band {
-            let flows = &self.flows.as_chunks::<L>().0[self.panels.gates(stage)];
+            let flows = &mut self.flows.as_chunks_mut::<L>().0[self.panels.gates(stage)];
             let gates = flows.iter().rfold(0, |gates, flow| gates << 1 | u64::from(*flow != [0.0; L]));
             if gates != 0 {
                 let turns = cache.get(course, stage)?;
                 gradient.add_flows(&turns, gates & turns.varied, flows);
+                flows.fill([0.0; L]);
             }
         }
         Ok(())
@@ -160,15 +161,10 @@ pub fn multiply<'a, 'b, const L: usize>(
     Ok(())
 }
 
-/// Then takes each output's flow through the gates before the stage `band_end`.
+/// Then takes each output's flow through those gates.
 #[multiversion(targets("x86_64+avx512f+avx512vl+avx512dq+bmi1+bmi2+popcnt", "x86_64+avx2+bmi1+bmi2+popcnt"))]
 #[inline(never)]
-pub fn add_flows<'a, const L: usize>(
-    waiting: &mut Waiting,
-    mut outputs: Outputs<'a>,
-    of_outputs: &[Lanes<L>],
-    band_end: usize,
-) {
+pub fn add_flows<'a, const L: usize>(waiting: &mut Waiting, mut outputs: Outputs<'a>, of_outputs: &[Lanes<L>]) {
     let (block, stage, Waiting { panels, flows, running, .. }) = (outputs.block, outputs.stage, waiting);
     let (flows, running) = (flows.as_chunks_mut::<L>().0, running.as_chunks_mut::<L>().0);
     let (plus, mut more, mut kept) = (|a, b| zip(a, b, |a, b| a + b), [[0.0; L]; STAGE_GATES], 0);
@@ -176,8 +172,7 @@ pub fn add_flows<'a, const L: usize>(
     for panel in set_bits(outputs.panels) {
         let (masks, mut start) = (outputs.masks(panels, panel, &mut kept, true), 0);
         for (stages, front) in block.fronts(stage).rev() {
-            for gates in panels.touching(panel, stages.start..stages.end.min(band_end)).map(|later| panels.gates(later))
-            {
+            for gates in panels.touching(panel, stages).map(|later| panels.gates(later)) {
                 if start < front.visits {
                     sum_by_gate(&masks[start..front.visits], &of_outputs[start..front.visits], &mut more);
                     running[STAGE_GATES * panel..]

@@ -1,6 +1,7 @@
 //! Few terms through many stages, whose classes are all of the terms on one rank, and small on several.
 
 use fastrand::Rng;
+use hashferry::packed::ways::Taken;
 use serde_json::{Value, json};
 
 use super::*;
@@ -9,7 +10,7 @@ const QUBITS: usize = 7;
 
 /// The ladder's qubits lie so far apart. The observable meets 64 stages that pair nothing, strong steps, a long stretch of weak
 /// ones, and strong ones again.
-fn job(rng: &mut Rng, spacing: usize, [has_noise, has_floor]: [bool; 2]) -> PauliJob {
+fn job(rng: &mut Rng, spacing: usize, [has_noise, has_floor]: [bool; 2]) -> Value {
     let on = |letter: char, qubits: &[usize]| {
         Vec::from_iter(qubits.iter().map(|qubit| format!("{letter}{}", qubit * spacing))).join(" ")
     };
@@ -35,7 +36,7 @@ fn job(rng: &mut Rng, spacing: usize, [has_noise, has_floor]: [bool; 2]) -> Paul
     gates.reverse();
     // Past 8,192 of them, the gradient is dealt out.
     angles.resize(if has_noise { angles.len() } else { 8200 }, 0.0);
-    let text = json!({
+    json!({
         "kind": "pauli",
         "qubits": QUBITS * spacing,
         "observable": [{"pauli": on('Z', &[0]), "coefficient": 1}, {"pauli": on('Z', &[2, 5]), "coefficient": -0.7}],
@@ -45,15 +46,21 @@ fn job(rng: &mut Rng, spacing: usize, [has_noise, has_floor]: [bool; 2]) -> Paul
         "min_coefficient": 3e-4,
         "slope_floor": if has_floor { 0.008 } else { 0.0 },
         "errors": false,
-    });
-    let Job::Pauli(job) = Job::parse(text.to_string().as_bytes()).unwrap() else { panic!("not a pauli job") };
-    job
+    })
+}
+
+/// Its heaviest groups are dealt out one by one.
+pub(super) fn check_with_growth() -> Taken {
+    let mut text = job(&mut Rng::with_seed(4), 1, [true, false]);
+    (text["errors"], text["error_terms"]) = (json!(true), json!(1));
+    super::sizes::compare(&text, 6, "the deep and narrow job")
 }
 
 #[test]
 fn deep_and_narrow_jobs_match_the_reference_on_one_rank_and_on_several() {
     for (seed, (spacing, extras)) in (1..).zip([(1, [false, false]), (1, [true, true]), (50, [false, true])]) {
-        let job = job(&mut Rng::with_seed(seed), spacing, extras);
+        let text = job(&mut Rng::with_seed(seed), spacing, extras);
+        let Job::Pauli(job) = Job::parse(text.to_string().as_bytes()).unwrap() else { panic!("not a pauli job") };
         [1, 5].into_iter().for_each(|processes| assert_matches_reference(&job, processes));
     }
 }

@@ -155,7 +155,8 @@ fn wrong_growths(job: &PauliJob, processes: u32, growths: &[f64]) -> Vec<f64> {
 fn jobs_on_both_sides_of_every_size_match_the_reference() {
     let crowded = compare(&crowded_job(&mut Rng::with_seed(0)), 2, "the crowded job");
     let taken = SHAPES.into_iter().zip(1..).map(|(shape, seed)| check(shape, seed)).fold(crowded, Taken::and);
-    assert_eq!(taken.and(super::long_waits::check_past_a_band()).missing(), []);
+    let taken = taken.and(super::long_waits::check_past_a_band()).and(super::deep_and_narrow::check_with_growth());
+    assert_eq!(taken.missing(), []);
 }
 
 #[test]
