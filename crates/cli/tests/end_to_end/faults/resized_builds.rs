@@ -85,7 +85,10 @@ fn draw_job(rng: &mut Rng) -> Value {
     match rng.u8(..8) {
         0 => job["term_values"] = true.into(),
         1 => job["max_weight"] = (sites - 1).into(),
-        2 => (job["gradient"], job["values_of_last"]) = (false.into(), json!([100, 700, 2900])),
+        2 => {
+            (job["gradient"], job["preparation"]) = (false.into(), json!([]));
+            job["values_of_last"] = json!([100, 700, 2900]);
+        }
         3 => (job["gradient"], job["max_terms"]) = (false.into(), (1 << (2 * sites - 2)).into()),
         4 => (job["gradient"], job["weights"]) = (false.into(), true.into()),
         _ => {}
