@@ -80,4 +80,4 @@ All of that is from one machine with a load of over 100. Nothing was run on sepa
 - A list never gets shorter while the job runs. A drained host's place stays until another takes it.
 - A joiner cannot name its rack.
 - A place can be given away just after a second host has died unseen, and the old host then needs `--in-place-of` to bring its vote back. If an empty host stands in for the second one first, the job stops as if two disks were lost.
-  No timing can close that gap. `HASHFERRY_SEEDS=10419..10420 cargo test -p hashferry-protocol random_schedules_with_joins` shows it, since its user never gives that option.
+  No timing can close that gap. At `3a3ec8d7`, `HASHFERRY_SEEDS=10419..10420 cargo test -p hashferry-protocol random_schedules_with_joins` showed it, since its user never gives that option.

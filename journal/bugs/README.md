@@ -535,3 +535,4 @@ so the code and tests that they name may be gone.
 - [A test compared the kernel's rough peaks](N5-a-test-compared-the-kernels-rough-peaks.md)
 - [A test stopped a finished job for ever](N5-a-test-stopped-a-finished-job-for-ever.md)
 - [The compiler can make a flag of 2](N11-the-compiler-can-make-a-flag-of-2.md)
+- [The status lacked a lost leader](status-lacked-a-lost-leader.md)

@@ -178,9 +178,7 @@ impl Leader {
         let must_look = std::mem::take(&mut self.membership.was_missed) || is_beat;
         let sentence = must_look.then(|| self.judge_members(now)).flatten();
         self.learn(now, is_beat);
-        if is_beat {
-            self.note_absences(now);
-        }
+        self.note_absences(now);
         self.answer_leavers(now);
         self.follow_applications(now);
         self.follow_returns(now, is_beat);

@@ -298,6 +298,18 @@ fn a_replaced_host_gets_its_place_back_if_the_job_needs_it_before_its_heir_has_a
     world.succeed_on(&[0, 1, 2]);
 }
 
+/// The same, but the replaced host comes back with its old command.
+#[test]
+#[should_panic = "the job hangs"]
+fn known_issue_a_second_loss_just_before_a_replacement_votes_needs_no_option() {
+    let mut world = running(11, 3, EACH_ROUND);
+    world.lose_power(2);
+    let heir = world.join(Role::Any);
+    assert!(world.pass_until(10 * TIMEOUT, |world| world.agents[usize::from(heir)].is_some()).unwrap());
+    world.lose_power(1);
+    world.succeed_on(&[0, 2, heir]);
+}
+
 #[test]
 fn a_host_that_runs_keeps_its_place_until_it_is_drained() {
     let mut world = running(8, 4, EACH_ROUND);
