@@ -37,3 +37,31 @@ Each run has one build and 12 gradients. They ran in the order narrow, warm, pla
 ## A warm core in the product
 
 A router now starts such a loop by itself. Does that gain as much, and what does a day's work then take beside the release? The same 32 machines are needed, since only a hypervisor with other guests makes a halted core wait.
+
+An hour later, on other machines. Each run has one build and 10 or 14 gradients with default settings, and both programs have fat link-time optimisation. Each new program ran in turn with the release.
+
+| | build, s | median gradient, s |
+| --- | --- | --- |
+| with the loop | 35.4, 33.3, 34.6 | 3.17, 3.48, 3.52 |
+| `6feeafd2` beside it | 43.3, 38.5, 40.9 | 2.55, 2.78, 2.97 |
+| without the loop | 37.1, 37.6, 36.5 | 3.06, 2.96, 2.79 |
+| `6feeafd2` beside that | 41.3, 38.8 | 3.07, 2.83 |
+
+**This time the loop cost a sixth.** The hosts were calm: without it, most machines lost 3% or less to the hypervisor. With it, every one that I looked at lost a tenth or more. That looks like a quota of one core, which the guest shares with its devices and which the loop uses up.
+In a trace, nearly every exchange then had some machine that took 30 ms longer than the median, and a gradient had two stalls of 300 ms. I had taken one hour's two pairs for a rule.
+
+A guest cannot see the quota, and while it spins it cannot see what halting would cost. It could try both in turn and let the leader choose, which I did not build. The loop is [an experiment](../experiments/warm-cores/README.md).
+
+## What remains
+
+**A gradient on 32 machines is as fast as the release's, and no faster.** It has 70 exchanges for 116, and sends about as many bytes. The first one after a build takes twice as long, since it also replays the build's own point to see whether later ones have strayed.
+By these figures a day's work takes about 410 s with either program, where the aim is a third.
+
+| tried for a gradient on 32 machines | gain |
+| --- | --- |
+| two fifths fewer exchanges | none |
+| a third or a quarter of the messages | none |
+| a core that never halts | from 1.4 times to a loss of a sixth, by the hour |
+
+The slowest of 32 machines is busy for 65 to 85% of a gradient, and the typical one for 40%. So no change to the waits can gain more than a third. The rest is that machine's processor: about two fifths for the ranks, and the remainder for the tunnel and the router.
+What could still gain is to give slow machines fewer ranks once a long series has shown their speed.

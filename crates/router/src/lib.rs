@@ -26,7 +26,6 @@ mod shared;
 mod socket;
 mod switch;
 mod thread;
-mod warmer;
 pub mod wire;
 
 pub use grid::{Grid, GridStage};

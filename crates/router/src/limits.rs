@@ -258,10 +258,6 @@ pub const IDLE_SOCKET_BYTES: u64 = 4 << 10;
 /// small ones, and takes little from a rank that computes.
 pub const ROUTER_POLL_TIME: Duration = Duration::from_micros(300);
 
-/// A virtual machine's core is kept from halting for at least so long after its router's last work. That covers a wait for
-/// the slowest machine, and an optimiser's pause between two points.
-pub const WARM_TIME: Duration = Duration::from_millis(500);
-
 /// A router that shares a core with its rank polls for so many turns, however long the rank's are. That is about 2 ms
 /// while the rank waits too.
 pub const ESCORT_TURNS: u32 = 32;

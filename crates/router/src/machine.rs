@@ -21,7 +21,6 @@ use crate::placement::rail_of;
 use crate::shared::{Bells, Layout, Lender, Owner, Reasons};
 use crate::switch::{Record, Switch};
 use crate::thread::Router;
-use crate::warmer::is_whole_virtual_machine;
 use crate::{Legs, Placement, socket};
 
 /// What a machine's share of the transport follows from.
@@ -120,8 +119,6 @@ pub(crate) struct Common {
     pub may_poll: bool,
     /// Routers poll, and have no cores of their own for that.
     pub is_tight: bool,
-    /// Ranks sleep at every wait, and their cores are virtual.
-    pub has_cold_cores: bool,
 }
 
 impl Common {
@@ -216,19 +213,8 @@ impl Routers {
         let shared_cores = (is_crowded && !is_alone).then_some((cores / layout.places).max(1));
         let (bells, rails) = (Arc::new(layout.bells(&file, 0..ranks.len())?), OnceLock::new());
         let is_tight = may_poll && cores < ranks.len() + layout.places;
-        let has_cold_cores = shared_cores.is_some() && is_whole_virtual_machine(cores);
-        let common = Arc::new(Common {
-            layout,
-            bells,
-            doorbells,
-            desks,
-            rails,
-            is_tcp,
-            shared_cores,
-            may_poll,
-            is_tight,
-            has_cold_cores,
-        });
+        let common =
+            Arc::new(Common { layout, bells, doorbells, desks, rails, is_tcp, shared_cores, may_poll, is_tight });
         Ok(Self {
             common,
             file,

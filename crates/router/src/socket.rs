@@ -72,12 +72,6 @@ pub(crate) fn avoid_pacing(socket: &Socket) {
     }
 }
 
-pub(crate) fn leaves_host(socket: &Socket) -> bool {
-    let [near, far] =
-        [socket.local_addr(), socket.peer_addr()].map(|end| Some(end.ok()?.as_socket()?.ip().to_canonical()));
-    far.is_some_and(|address| !address.is_loopback()) && near != far
-}
-
 /// Whether the kernel has sent the same data again, and still has no acknowledgement.
 pub(crate) fn is_resending(socket: &Socket) -> bool {
     // `tcp_info` starts with the bytes `state`, `ca_state` and `retransmits`.

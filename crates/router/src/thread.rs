@@ -20,18 +20,17 @@ use rustix::io::Errno;
 use rustix::net::{RecvFlags, recv};
 use socket2::Socket;
 
+use crate::Polling;
 use crate::dispatch::Dispatch;
 use crate::doze::Doze;
 use crate::escort::Escort;
 use crate::limits::{
     Allowance, BACKLOG_CHECK, CACHED_BYTES, HELD_BYTES, LONGEST_HOLD, QUIET_HOLD, ROUTER_POLL_TIME, SILENT_BEATS,
-    UNRETURNED_KIB, WARM_TIME,
+    UNRETURNED_KIB,
 };
 use crate::machine::{Common, Desk, Handed, Loss};
 use crate::shared::{Peal, Reasons, Ring};
 use crate::switch::{Record, Switch};
-use crate::warmer::Warmer;
-use crate::{Polling, socket};
 
 const DOORBELL: u64 = u64::MAX;
 
@@ -73,7 +72,6 @@ pub(crate) struct Router {
     hold: Option<(Instant, Instant)>,
     dispatch: Dispatch,
     doze: Option<Doze>,
-    warmer: Option<Warmer>,
     /// By port: its ring has just been read.
     has_room: Vec<bool>,
     /// What its own ranks had taken back when it last returned its free pages for them, and the same for the machine's.
@@ -119,7 +117,6 @@ impl Router {
             hold: None,
             dispatch,
             doze,
-            warmer: None,
             has_room,
             released_kib: [0; 2],
             report,
@@ -170,7 +167,6 @@ impl Router {
                 desk.steps.fetch_add(1, Relaxed);
                 desk.awaited.store(self.switch.awaited(), Relaxed);
                 polling.restart();
-                self.warmer.iter().for_each(Warmer::note_work);
                 escort.iter_mut().for_each(|escort| escort.note_work(tally));
             } else if (self.dispatch.is_lingering() && self.dispatch.is_polling)
                 || (!is_armed && (self.polls_on(&mut escort, &mut polling) || self.dozes(patience)))
@@ -305,10 +301,6 @@ impl Router {
             }
             if is_caller {
                 exit.beat();
-            }
-            // Machines that are only simulated would spin on each other's cores.
-            if self.common.has_cold_cores && self.warmer.is_none() && socket::leaves_host(&socket) {
-                self.warmer = Warmer::start(WARM_TIME);
             }
             let flags = EventFlags::IN | EventFlags::OUT | EventFlags::RDHUP | EventFlags::ET;
             epoll::add(&self.epoll, &socket, EventData::new_u64(link as u64), flags)?;
