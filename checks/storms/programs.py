@@ -58,7 +58,7 @@ class Example:
     def __init__(self, draw: Random, name: str, processes: int) -> None:
         self.name, self.processes = name, processes
         angles = [draw.uniform(0.1, 0.3), draw.uniform(0.2, 0.4)] * (name != "own_index")
-        sizes = [draw.randint(3, 7), draw.randint(6, 12), *angles, draw.choice([5e-4, 2e-4, 1e-4]), 50]
+        sizes = [draw.randint(3, 7), draw.randint(6, 12 if angles else 8), *angles, draw.choice([5e-4, 2e-4, 1e-4]), 50]
         self.arguments = [str(each) for each in sizes]
 
     def run(self, program: str, words: str) -> dict[str, Any]:

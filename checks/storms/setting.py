@@ -162,6 +162,8 @@ class Setting:
             self.program.prepare(self.new, self.folder)
         elif self.mode == "synthetic":
             self.job = jobs.synthetic(self.draw, self.terms) | {"evaluations": 12 if self.processes < 40 else 2}
+            if "spill" in self.tags:
+                self.job |= {"terms": 20_000 * self.processes, "layers": 600, "one_in": self.draw.choice([1, 3, 9])}
         else:
             self.job = self.draw_circuit()
         (self.folder / "job.json").write_text(json.dumps(self.job))
@@ -231,8 +233,11 @@ class Setting:
         )
         words += f" --machines {self.count}" * (not self.machines)
         changes = list(map(self.changes, range(len(self.builds)))) if self.mode == "points" else [{}]
+        # A plan that fits counts all layers, so only a refused one gives the least budget.
+        is_refused = self.mode == "synthetic" and field == "peak_rss_bytes"
+        words += " --memory 1MiB" * is_refused
         plans = [jobs.run(self.binary, words, self.job | change, self.folder) for change in changes]
-        if failed := [plan.stderr for plan in plans if plan.returncode]:
+        if failed := [plan.stderr for plan in plans if plan.returncode != 3 * is_refused]:
             raise Stuck(f"plan failed: {failed[0]}")
         return max(int(json.loads(plan.stdout)[field]) for plan in plans)
 
