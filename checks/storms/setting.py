@@ -248,8 +248,7 @@ class Setting:
             return self.program.tight_bytes
         if (key := (self.is_old(), self.processes)) not in self.budgets:
             self.budgets[key] = self.planned("peak_rss_bytes")
-        # A known issue: a resize after a `build` line also holds that line's point.
-        return self.budgets[key] + (8 * len(self.builds[0]) if self.is_resized and len(self.builds) > 1 else 0)
+        return self.budgets[key]
 
 
 def slow_network(megabits: int) -> None:
