@@ -17,15 +17,16 @@ Check = Callable[[str, Path, Path, Path, Path], Iterator[str]]
 SIZES = {
     "calm": ([100, 2_000, 20_000, 20_000, 150_000], [1, 1, 2, 3, 4, 5, 7, 8, 12, 16, 19, 33, 40, 67, 70]),
     "calm+wide": ([2_000, 20_000, 150_000, 400_000], [65, 66, 71, 96, 128, 131]),
+    "calm+deep": ([2_000, 20_000, 60_000], [1, 2, 3, 4, 8, 16, 33]),
     "calm+large": ([2_000_000], [1, 2, 2, 3]),
 }
 
 
-def draw_job(draw: Random, trusted: Path, folder: Path, sizes: list[int] = SIZES["calm"][0]) -> jobs.Job:
+def draw_job(draw: Random, trusted: Path, folder: Path, sizes: list[int], is_deep: bool = False) -> jobs.Job:
     terms = draw.choice(sizes)
     if draw.random() < 0.1:
         return jobs.synthetic(draw, terms) | {"evaluations": 1}
-    job = jobs.sized(trusted, jobs.any_circuit(draw), terms, folder)
+    job = jobs.sized(trusted, (jobs.deep_circuit if is_deep else jobs.any_circuit)(draw), terms, folder)
     job["evaluate_at"] = [jobs.point(draw, job, draw.choice([0, 0.1, 0.6])) for _ in range(draw.choice([1, 2, 9]))]
     afresh = {"gradient": False, "evaluate_at": job["evaluate_at"][:1], "weights": True}
     extras: list[jobs.Job] = [{"term_values": True}, {"slope_floor": 0}, afresh, afresh | {"max_terms": terms // 2}]
@@ -54,7 +55,7 @@ def kill_at(binary: Path, words: str, round_: int, folder: Path) -> None:
 def check(name: str, new: Path, trusted: Path, released: Path, folder: Path) -> Iterator[str]:
     draw = Random(name)
     sizes, counts = SIZES[name.split("-")[0].replace("+estimate", "")]
-    job = with_estimate(name, draw_job(draw, trusted, folder, sizes))
+    job = with_estimate(name, draw_job(draw, trusted, folder, sizes, "deep" in name))
     (folder / f"{name}.json").write_text(json.dumps(job))
     processes = draw.choice(counts)
     right = jobs.run(trusted, "solve JOB -n 1 --no-commit", jobs.plain(job), folder)

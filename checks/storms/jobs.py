@@ -91,6 +91,23 @@ def long_circuit(draw: Random) -> Job:
     return {"kind": "pauli", "qubits": len(sites), "gates": gates, "parameters": parameters, "observable": observable}
 
 
+def deep_circuit(draw: Random) -> Job:
+    """Thousands of gates, most with an angle of their own, and quiet stretches through which terms only wait."""
+    sites, count = list(range(draw.choice([7, 10, 16, 40, 70]))), draw.choice([3_000, 9_000, 12_000])
+    strings = [each for layer in grid_step(sites, draw.choice([2, 4]), "ZX") for each in layer]
+    strings += [string(draw, sites, 4) for _ in range(draw.choice([0, 30, 3_000]))]
+    loud_share, special, parameters = draw.choice([0.02, 0.1, 1]), draw.choice([0, 0, 0.003]), list[float]()
+    while len(parameters) < count:
+        size = draw.choice([0.1, 0.5]) if draw.random() < loud_share or not parameters else 1e-3
+        parameters += [angle(draw, 1) if draw.random() < special else size * angle(draw, 0) for _ in range(150)]
+    gates: list[Job] = [{"pauli": strings[index % len(strings)], "parameter": index} for index in range(count)]
+    for _ in range(draw.choice([0, 0, 40])):
+        gates.insert(draw.randrange(count), {"noise": string(draw, sites, 2), "rate": 0.003})
+    job = {"kind": "pauli", "qubits": len(sites), "gates": gates[::-1], "parameters": parameters[:count]}
+    job["observable"] = [{"pauli": f"Z{site}", "coefficient": 0.5} for site in sites[: draw.choice([1, 7])]]
+    return job | {"errors": draw.random() < 0.3} | draw.choice([{}, {"max_weight": 4}])
+
+
 def any_circuit(draw: Random) -> Job:
     return draw.choice([circuit, circuit, circuit, circuit, fermions, long_circuit])(draw)
 

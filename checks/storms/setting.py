@@ -130,6 +130,7 @@ class Setting:
     def draw_circuit(self) -> jobs.Job:
         draw = self.draw
         job = jobs.circuit(draw) if self.mode == "grow" else jobs.any_circuit(draw)
+        job = jobs.deep_circuit(draw) if "deep" in self.tags else job
         while job["qubits"] > 1024 and self.mode == "grow":
             job = jobs.circuit(draw)
         if self.is_local or (self.has_parity and draw.random() < 0.5):
