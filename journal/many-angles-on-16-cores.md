@@ -44,13 +44,13 @@ It was not for `pulses`, where they differed by 8%.
 | the heaviest groups are dealt out one by one | `pulses` | 354 | 318, 344 | the busiest rank fell from 1.42 to 1.21 |
 | larger blocks where outputs wait far | `disorder` | 293 | 262, 268 | blocks' waits fell from 513,000 to 288,000 |
 | sums by gate by AVX2's shuffles | `disorder` | 271 | 262, 268 | `fermions` went from 317 to 241 with all changes, and is dense |
-| maps pass over the quarters of an image that a byte cannot change | `disorder` | 269 | 262, 268 | 3.7 samples for each of the rotations' fell to 2.4 |
+| maps pass over the quarters of an image that a byte cannot change | `disorder` | 269 | 262, 268 | 3.7 samples for each of the rotations' fell to 2.4, with the larger blocks |
 | flows of waits are summed by gate | `disorder` | 270 | 262, 268 | it let the far flows go, which was not timed apart |
 | all of them, and the first of [what failed](#what-failed) | `disorder` | 328, 345 | 262, 268 | |
 
 ### The cache of gates
 
-A rank's plan shrinks with P, and the cache with it. At P = 16 it held 1.9 of 2.7 MB. Each miss read a stage's gates from the job's file, and 16 ranks then met at that file's lock in the kernel.
+A rank's plan shrinks with P, and the cache with it. At P = 16 it had room for about 1.9 of 2.7 MB. Each miss read a stage's gates from the job's file, and the profile had the kernel's locks beside those reads.
 The cache still falls with P, so `pulses` will miss again on 32 ranks or more. It is now charged no more than all stages take, where it had been charged up to twice that.
 
 ### Heavy groups
@@ -106,13 +106,28 @@ Values and the gradients' norms agree to 13 places.
 | `disorder` | **1.7, 1.8, 1.5** | **1.9, 2.2, 1.6** |
 | `pulses` | **1.9, 1.8, 2.0** | **2.3, 2.4, 2.7** |
 
-**Three of five still miss both aims.** Builds were profiled and not changed. No function has over 11% of `by-weight`'s or 5% of `disorder`'s. The pruning is about a quarter of each, and sweeps a third of `disorder`'s.
+**Three of five still miss both aims.** Builds were profiled and not changed. No function has over 11% of `by-weight`'s or 5% of `disorder`'s. The pruning is a quarter of the first and a sixth of the second, and sweeps are a third of the second.
+
+Before these changes, default errors took a gradient of `by-weight` to 331 ms, `disorder` to 343 and `pulses` to 374. Without errors those took 308 to 342, 291 to 322 and 349 to 457. That was not timed again.
+
+These are CPU seconds of whole jobs at P = 4 and seed 9127, on a crowded host with AVX-512, in the profile for tests:
+
+| job | against | that | now |
+| --- | --- | --- | --- |
+| `disorder`, with one gradient | `6feeafd2` | 18.1, 18.6, 16.2 | 16.9, 18.8, 16.9 |
+| `deep` | before these changes | 22.2, 27.4, 27.8 | 21.9, 23.7, 25.4 |
+| `lattice` | before these changes | 30.4, 32.0, 31.7 | 29.3, 31.6, 32.9 |
+
+So the slower build of `disorder` that [an earlier run](the-new-exchange-on-separate-machines.md#on-16-cores-of-one-host) found at P = 16 does not show here, and two profiles had no function that had grown. It is still not traced at P = 16.
+
+**Tests.** Five bugs were planted in turn, and the jobs that are held against `reference` show each: flows that are not cleared, a sweep that leaves them, sums by gate in a plan with legs, roots' factors for the wrong outputs, and a sweep that ends early.
+A pass of `6feeafd2` through three bands was also cut at 14 places and resumed, and each gradient was right to 2e-15.
 
 ## What failed
 
 | tried | result |
 | --- | --- |
-| a group weighs its waits too | The busiest rank of `disorder` fell from 1.18 to 1.05, and 272 ms to 262 and 268. But the worst rank grew from 30.3 MiB to 30.9, and memory comes first |
+| [a group weighs its waits too](../experiments/weighed-waits) | The busiest rank of `disorder` fell from 1.18 to 1.05, and 272 ms to 262 and 268. But the worst rank grew from 30.3 MiB to 30.9, and memory comes first |
 | tables of products for only the bytes that masks have, read by a load for each byte | 267 ms without, and 262 and 268 with |
 | ranges of under 8 outputs take a panel's tests one by one, with no tables | 326 ms without, and no share of a profile moved |
 | passes that meet in the middle, at P = 16 | 415 ms for 318 and 344 on `pulses`, and 335 at best. It halves the rounds, but runs half of the rotations once more |
