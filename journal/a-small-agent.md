@@ -150,4 +150,4 @@ On `5e6b65fe`, agents had 13.5 and 11.9 MiB at P = 128 and 256 without commits, 
 ## Uneven circuits
 
 On a circuit of 9 million terms whose first layers make most of them, the worst rank had been seen to stay at 5.0 MiB while the median fell. That circuit was not kept, and three guesses at it did not show this.
-They were the Ising circuit with large angles in only its first or its last eight steps, and 22 doublings of one string. With 5 to 7 million terms at P = 128 and 256, the worst rank was within 11% of the median.
+They were the Ising circuit with large angles in only its first or its last eight steps, and 22 doublings of one string. With 5 to 7 million terms at P = 128 and 256, the worst rank was within 11% of the median. It was [found later](bugs/B-few-large-classes-piled-up-on-one-rank.md), and [the work on the agent went on](what-an-agent-still-holds.md).
