@@ -1,14 +1,12 @@
 # One engine for pairs
 
-**This is a design on paper. None of it is built.** Only the baseline was measured. All other figures are estimates, and are marked so.
-
 ## The problem
 
-A solver with its own table and arrays gets hashferry's memory and restarts, and none of the propagator's speed. `PairTape` was meant to close that gap. It is a second engine,
-with its own pruning, stages and plan. It needs steps and declared state, so such a solver has to be written again, and a trial of that at `6feeafd2` gained nothing:
+A solver with its own table and arrays gets hashferry's memory and restarts, and none of the propagator's speed. `PairTape` was meant to close that gap. It was a second engine,
+with its own pruning, stages and plan. It needed steps and declared state, so such a solver had to be written again, and a trial of that at `6feeafd2` gained nothing:
 0.63 s and 117 MiB, against 0.56 s and 62 MiB on plain layers. About half of that time was the solver's own callbacks.
 
-The aim is that [`own_arrays.cpp`](../examples/cpp/own_arrays.cpp) changes by under 50 lines. Its gradient should then be three times as fast as sparse MPI's and within twice the propagator's,
+The aim is that [the solver on layers](../examples/cpp/own_arrays_on_layers.hpp) changes by under 50 lines. Its gradient should then be three times as fast as sparse MPI's and within twice the propagator's,
 in no more memory than layers take.
 
 ## The baseline
@@ -34,136 +32,106 @@ By their code, layers and MPI are slow for the same reasons. I have not profiled
 And the passes take 5,280 exchanges. The propagator's plan drops pairs that cannot reach the value, applies all cosines between two pairs as one
 factor, and works on blocks that fit the cache.
 
-## What the pruning and the replay need
+## The design
 
-They never see the propagator's rows. They take a `Record`, a `Circuit` and one method of the `Algebra`. So the missing piece is a second writer of the record.
+The pruning and the replay never see the propagator's rows. They take a `Record`, a `Circuit` and the worths. So the missing piece was a second writer of the record, the *filing*.
+[The manual](../docs/pairing.md) has the calls.
 
-| they need | the propagator has it from | a solver gives it as |
+| the pruning needs | the propagator has it from | a pairing has it from |
 | --- | --- | --- |
-| stages of at most 64 gates, with each group whole on one rank | its classes | nothing. The library moves the visits |
-| a block's pairs in order of gates, with visits numbered as pairs first name them | its blocks | a retained layer for each gate |
-| each pair's sign, as which end is `from` | `Algebra::signs` | bit 0 of the layer's source tags |
-| a key for each group | its rows | its array of keys by slot, lent for the call |
-| each visit's link to the same term's visit before | the row's latest visit | nothing. The library keeps one id for each slot |
-| the cosines of terms that a gate acts on and does not pair | the circuit's tests and angles | the same `Circuit` |
-| stage 0, with its coefficients | the observable | the circuit's terms, and their slots |
-| the last visit and the worth of each term that counts | `Algebra::worth` | the same callback. It is called on any rank |
+| stages of at most 64 gates, with each group whole on one rank | its classes | the same classes, to whose ranks it sends the visits |
+| a block's pairs in order of gates | its blocks | a retained layer for each gate |
+| each pair's sign | `Algebra::signs` | the lowest bit of each end's tag |
+| each visit's link to the same term's visit before | the row's latest visit | an id that it keeps for each of the solver's slots |
+| the cosines of terms that a gate acts on and does not pair | the circuit's tests and angles | the same `Circuit`. That is the price of the speed |
+| the worths | `Algebra::worth` | the solver's list, through *ports* |
 
-A replay works a lone term's cosines out from its key and the gates' tests. So a solver that takes the built-in rotation must describe its gates. That is the price of the speed.
+`add` holds up to 64 layers, and then files the oldest of them as a stage:
 
-## The calls
+1. One pass over their ends counts the pairs, and notes the first gate of one slot in 64. That sample is hashed into classes, and the classes into 256 buckets or one for each rank.
+   The stage is the longest whose fullest bucket is over the mean by at most 5,120 visits, or by half. The rule reads no budget and no clock, so bits repeat.
+2. Each slot that the stage pairs becomes a *visit*: its key, its latest id, and the mask of the gates at which it is a pair's first term. The second is the key XOR the shift, so no pair is sent.
+3. Visits go to the ranks of their classes in up to 64 rounds, each with whole classes. That rank finds the partners in a table, and writes a block for each pile of about 1,024 visits.
+4. The new ids go back along the route.
 
-The new part is a `Pairing`. It has no safe points and no steps. It is a `Part`, so it can be declared, and it can also be named at a solver's own safe points, like [a shelf](a-shelf-for-solvers.md).
-Each long call does one stage and returns, so the solver's loop has its safe point.
+A kernel takes the same way, with three differences. Its classes are whole cosets, since it has no tests. A pair that creates a term is always kept, since `turn(v, 0)` need not equal `idle(v)`.
+And its blocks have levels in place of runs of gates, so that one call takes many pairs.
 
-```rust
-let mut pairing = Pairing::new(world, Arithmetic::Rotations(circuit))?;  // or Arithmetic::Called(options)
-pairing.restore("pairs", &mut world.saved())?;
-pairing.start(world, &input_slots, &keys)?;                              // in a new job
-pairing.add(world, layer, &keys)?;                                       // for each gate, in order
-while !pairing.prune_some(world, &keys, &mut worth)? { safe_point() }    // only its first step reads the keys
-while !pairing.evaluate_some(world, &[point])? { safe_point() }
-let Evaluation { value, gradient, .. } = pairing.results()[0];
-world.safe_point(|save| pairing.save("pairs", save))?;
-```
+## Where the first design was wrong
 
-```c
-hf_pairing_new(world, circuit, &pairing);
-hf_pairing_restore(world, "pairs", pairing);
-hf_pairing_start(world, pairing, slots, count, keys, key_count);
-hf_pairing_add(world, pairing, layer, keys, key_count);
-hf_pairing_prune_some(world, pairing, keys, key_count, worth, context, &is_done);
-hf_pairing_evaluate_some(world, pairing, point, &value, gradient, &is_done);
-hf_region region = {"pairs", pairing, 0, HF_PAIRING};
-```
+It was written on paper first. Building it changed these parts:
 
-```python
-pairing = hashferry.Pairing(world, circuit)
-pairing.restore("pairs")
-pairing.start(slots, keys)
-pairing.add(layer, keys)
-for _ in pairing.pruning(keys, worth):
-    world.safe_point({"pairs": pairing})
-for _ in pairing.evaluating(point):
-    world.safe_point({"pairs": pairing})
-value, gradient = pairing.results[0].value, pairing.results[0].gradient
-```
+| on paper | built | why |
+| --- | --- | --- |
+| a `worth` callback, called on any rank throughout the pruning | a list of slots and worths, given once | A request for the value already names a rank and a slot. So the plan holds that *port* in place of the worth, and one round after the pruning fetches the worths. No binding needs a callback, and a kernel's inputs and outputs use the same ports. |
+| a `start` call, and a loop for the pruning | neither | The first `add` finds the circuit's terms among the keys, and the first evaluation prunes. |
+| the sign from the source's tag alone | from both ends' tags | Each rank can then make its masks with no message. It is also what a tape's layers had. |
+| halve a stage whose post is uneven | search its length on a sample | The size of a post shows a full rank, but not a class that is too large for the cache. |
+| one post a stage | up to 64 rounds | The last stage has 2.1 million visits. All at once, a rank would hold 17 MB of them, and as much again on their way. |
+| 5 bytes for each slot | 8 | The other 16 bits are a hash of the key. A solver that compacts its table between two stages leaves all pairs in order, and would get a wrong answer without a word. |
+| a prefix for each region of the record, the plan and the replay | `Save::within` and `engine::within` | They would have needed a prefix at some 50 places. None of them changed. |
+| journals go on | every cut is an image, once a pairing has work | The propagator does the same, so that a later version may send other bytes. I also expected a restored plan's extra reductions to break a journal, but the fault property passed with that rule taken out. |
+| an output of a kernel knows its next layer | it is idle up to its user's stage, and then up to its pair | That takes two calls of `idle` in place of one, and no column. |
+| a gate's number is its layer's | the writer lists the rotations that it leaves out | `CircuitWriter` drops the gates that can act on no term. That is 736 of the example's 2,640. |
 
-`add` takes the layer over. The solver may replay it until the next `add`, which is all that its build needs. So layers never pile up.
+## What went wrong
 
-The example then gains the circuit (about 8 lines), `worth` (4), the handle with its region and restore (5), `start` and `add` (3), and the two loops (12). It loses `turn_back`, `evaluate`, `slots_after`
-and the list of layers. Count the lines that are added or changed with `git diff --numstat`, and give the deleted ones beside them.
+- **A pair that was given from both ends passed the filing.** I had counted on the second end being paired twice. But the first term's two bits fell together in its mask, and both copies became one pair.
+  Only the check against the solver's own value caught it. The masks now refuse a bit that is set already.
+- **Two terms that nothing has reached.** The pruning takes a pair that creates both of its terms to be impossible, and would ask visit 0 for a value. A solver with no threshold has such pairs. They are 0 at every point, so the filing drops them.
+- **An old tape was saved before it was converted.** `compile` takes a digest of all state before it fetches its arguments, and I had asserted that nothing could look at the tape by then.
+- **Restoring takes all ranks, and a garbage collector may have freed a part on only some.** Such a part is now left unread. I found that by reading, and no test has it.
+- `Visits::pack` was the dearest part of the filing, at 8.6% of the job, since the slots of one round lie far apart. It now prefetches. I did not time that by itself.
 
-## Filing a stage
+## Old folders
 
-`add` holds up to 64 layers. With the 64th, or at the first `prune_some`, it files the oldest of them as a stage:
+One reader turns an old tape into a record, and the pruning then runs as usual. A stage of the old engine had whole groups, so it is copied in runs of 64 layers on its own rank. Its old round then carries ids in place of values.
+A compiled tape had dropped its shifts, but any pair of a layer shows its own. An unfinished pass starts again from the inputs, which both directions had left in place.
 
-1. Each rank reads its ends from those layers. For each slot among them it makes one *visit*: the packed key, the id of the slot's latest visit, and a mask of the gates at which it is a pair's `from`.
-   The other end is the key XOR the gate's shift, so pairs are not sent.
-2. A post takes each visit to the rank of its class, a bounded share at a time.
-3. That rank sorts visits into piles by class, as the build does. For each pile it finds the partners in a small table, numbers the visits, and calls `push_block` and `push_links`. All links are known, so no stage asks questions.
-4. The new ids go back along the route, into the slots' column. Then come `end_stage`, and the layers are dropped.
+Besides the stored folders, I stopped `6feeafd2` at every safe point from the end of the recording on, and finished each folder with the new code. That was 67 folders of `own_index.cpp`, whose answers agreed to 1e-12.
+So did 194 folders of six drawn programs, to the bit. Their tapes have no keys.
 
-A stage's length needs no undoing here, since the pairs exist before it is chosen. Start from the last length. The sizes of the post give the fullest rank's arrivals before anything is sent. If that is
-over one and a half times the mean, and over 4,096 visits, halve the length. The rule reads no budget and no clock, so bits repeat.
+## Measured
 
-`Classes` must move from `propagator/src/build` to `replay`, without its homes. A solver's own owner hash can then be anything, since classes do not use it.
+These are wall seconds at `c2199d57`, on a quiet virtual machine with 32 AMD EPYC cores, from a release build without LTO. Each cell has three runs, made in turn. The propagator has `"errors": false`.
 
-Misuse shows in the first stage, on the rank that files it:
+| 2,604,923 terms, P = 4 | gradient | build | largest process, MiB |
+| --- | --- | --- | --: |
+| a pairing | 0.083, 0.077, 0.077 | 2.55, 2.22, 2.23 | 58 |
+| layers | 0.315, 0.285, 0.296 | 1.27, 1.08, 1.24 | 63 |
+| sparse MPI | 0.261, 0.192, 0.225 | 1.01, 0.81, 0.90 | 87 |
+| the propagator | 0.092, 0.082, 0.086 | 0.81, 0.76, 0.75 | 25 |
+| the same with errors | 0.096, 0.091, 0.114 | 0.81, 0.75, 0.97 | 25 |
 
-| mistake | how it shows |
+| 96,786,279 terms, P = 32 | gradient | build | largest process, MiB |
+| --- | --- | --- | --: |
+| a pairing | 0.61, 0.59, 0.67 | 28.0, 24.8, 25.9 | 262 |
+| layers | 9.58, 8.96, 9.99 | 12.0, 12.8, 15.0 | 289 |
+| sparse MPI | 6.62, 6.59, 7.67 | 9.9, 8.9, 11.6 | 352 |
+| the propagator | 0.65, 0.63, 0.66 | 5.8, 5.8, 6.6 | 103 |
+
+The other languages have simpler builds. Their three small jobs ran side by side, and each large one ran once. The propagator's gradient, run just after each, is in brackets.
+
+| | small gradient | MiB | large gradient | build | MiB |
+| --- | --- | --: | --- | --: | --: |
+| C | 0.124, 0.105, 0.120 (0.118, 0.106, 0.124) | 49 | 0.59 (0.62) | 44 | 212 |
+| Rust | 0.106, 0.120, 0.095 (0.100, 0.091, 0.113) | 63 | 0.69 (0.81) | 34 | 251 |
+| Python | 0.128, 0.097, 0.132 (0.091, 0.086, 0.124) | 82 | 0.69 (0.79) | 53 | 282 |
+
+| aim | outcome |
 | --- | --- |
-| the ends of a pair are not each other's keys XOR the shift, or slots were renumbered | a `from` finds no partner in its pile |
-| a pair is given from both ends | a visit is `from` and `to` at one gate |
-| a gate pairs a term on which its test says that it does not act | the key's mask lacks that gate |
-| the test, the sign or the angle differs from the solver's own kernel | no library can see it. Let `prune_some` take the build's own value, and refuse a first evaluation at that point which differs by more than rounding |
+| within twice the propagator's gradient | met. It is the same replay, and takes the same time |
+| three times as fast as sparse MPI | met at 97 million terms, with 11 times. **Missed at 2.6 million,** with 2.5, 2.9 and 3.1 times. The propagator itself has 2.6 there, so only a faster replay can close that |
+| no more memory than layers | met in C++, by 8% and 9%. The other languages have no twin on layers |
+| under 50 lines changed | **missed.** `own_pairs.cpp` has 48 lines of code beside its `main`, and ten more changed in the two headers |
 
-Estimated memory at 650,000 terms a rank: the ids take 5 bytes a slot, or 3 MiB, and the 13 MiB of layers and 5 MiB of adjoints go. The record lies on the disk. The solver can free its keys, table and planes
-after the first `prune_some`, so the peak is the build's. Estimated time: the plan is the propagator's, so a gradient is too, if stages come out as long. Filing adds two exchanges a stage, and one table look-up for each visit and pair.
+The filing and the pruning double the build. In a profile of the small job, the filing's own functions had a fifth of all samples before the prefetch. They find every pair's partner again in a table, and unpack each layer three times.
+That is the next thing to gain. Limits of 2,000, 20,000 and 80,000 visits for a class gave 31, 30 and 30 stages, and gradients that the busy machine could not tell apart.
 
-## Callbacks
+`own_index.cpp` shows what the change did to a `PairTape`, at 1.6 million terms and P = 4 on the busy machine. Its largest process fell from 60.5 to 54.3 MiB. A job of one point took 9.4, 10.0 and 10.3 CPU seconds
+at `6feeafd2`, and 11.3, 11.1 and 9.7 now. A gradient's time was within the noise. The tape's pruning, cutting and plan are gone, and a reader of 373 lines has come.
 
-`Arithmetic::Called` is for other arithmetic. It keeps `PairKernel` as it is. The record, the moving of groups, the routes and the shelves are shared. Five things differ:
-
-| what | rotations | called |
-| --- | --- | --- |
-| classes | by linked sets of gates | cosets of all shifts, since there are no tests. `add` is given the shift |
-| **a pair that creates one of its terms** | is dropped if only the older term matters, since a cosine does the same | **is kept.** `turn(v, 0)` need not equal `idle(v)` |
-| a block has | counts or keys, for factors | a column of tags, each output's next layer, and keys if there are idle terms |
-| the ends | coefficients in the record, and worths in the plan | *ports*: stage 0 takes values by slot, and a last stage with no gates delivers outputs to their slots' ranks. Neither moves its groups |
-| a value | one lane for each point | up to eight lanes of 8 bytes. Routes only copy, so the type does not matter |
-
-`replay/block.rs` gets a second runner, which calls `turn` once for each gate of a block. Passes that meet in the middle, growth and errors stay with rotations.
-
-## `PairTape` on top
-
-It becomes a declared `Pairing` with called arithmetic. `record` keeps its round, which finds each pair once, and ends in `add`. `compile`, `forward` and `backward` are loops of steps around the calls that do one stage.
-
-Two of its documented habits need care. A layer from `record` can be replayed until `compile`, and `record` is given only the keys of the terms that ask. So a `PairTape` files nothing until `compile`, which has all
-keys. It pays for that with its layers' memory, or with [their disk](layers-on-disk.md). Its stages are also capped at 64 layers. A tape of very light layers gets more stages, but small stages gather and need no round.
-
-Its folders in `tests/folders` were cut in each phase. One reader turns each into a record, and pruning then runs as usual:
-
-| phase of the commit | what it has | migration |
-| --- | --- | --- |
-| recording | retained layers and shifts | none |
-| pruning | layers, and the draft's ends for later ones | both are lists of ends. File them in order |
-| cutting | the draft, and a plan of the last stages | file the draft. Each slot's `Use` joins it to the plan |
-| compiled | a plan and its exchanges, perhaps with no keys | one forward pass over the old exchanges that carries ids in place of values. An old stage's groups are whole, so it splits into stages of 64 layers on its own rank |
-| within a pass | the same, and the values of the inputs | migrate, and run the pass again from those. Backward needs the forward pass again, and the saved adjoints of the outputs |
-| any, with a journal | rounds of the old engine | start from the image, by `discard_journal`, as the propagator does |
-
-Both are still there in mid-pass: the old backward pass never overwrites the outputs' adjoints, and replaces the inputs in its last step.
-Check first that a resumed `steps_while` accepts another number of steps.
-
-## What goes, and in which order
-
-1. Give `Record`, `Plan`, `Prune` and `Replay` a prefix for their regions, and let them restore from a `Saved`. The propagator's prefix is empty, so its folders do not change.
-2. Move `Classes`. Write the filing, and `Pairing` for rotations, in the three languages. Change the example and measure it. **Stop here if it misses the aim.**
-3. Add called blocks and ports. Hold them against rotations with a kernel that rotates, and against layers with one that does not.
-4. Put `PairTape` on top, with the reader. Delete `block`, `compile`, `cut`, `prune`, `replay` and `limits` of `tapes/src/pairs`, which are 778 lines. `draft` and `plan` shrink to what the reader needs.
-
-Halving a stage, a share that fills, and a last stage under 64 gates each need a `Fork`. A seeded property should draw circuits, kills and budgets, and hold a `Pairing` against `reference`.
+The fault property failed, as it should, when a resumed pairing was made to forget its slots' ids. The pairing has no step in the agents' protocol, so it is not in the simulation.
 
 ## Rejected
 

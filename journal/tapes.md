@@ -43,6 +43,8 @@ to forge a tape's position, so they keep their results and build again, as after
 
 ## Stages
 
+This engine has since given way to [the propagator's pruning](one-engine-for-pairs.md).
+
 **Prune first.** The propagator prunes stage by stage, on classes that it gets from the algebra. A tape knows only the pairs
 that were asked for, so it has to use whole cosets, and those are smallest after pruning. Pruning layer by layer costs one
 exchange a layer, beside the three that the solver's build has just spent. The basis of shifts, the groups and the packed
