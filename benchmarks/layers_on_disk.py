@@ -40,10 +40,7 @@ def layer_bytes(result: Result) -> int:
 
 def compare(args: argparse.Namespace, name: str, path: Path) -> None:
     job = [str(path), "-n", str(args.processes)]
-    refusal = subprocess.run(
-        [args.hashferry, "plan", *job, "--json", "--memory=3MiB"], capture_output=True, check=False
-    )
-    least_bytes = json.loads(refusal.stdout)["peak_rss_bytes"]
+    least_bytes = ask([args.hashferry, "plan", *job])["peak_rss_bytes"]
     for _ in range(args.repeats):
         ample = ask([args.hashferry, "solve", *job])
         budget_bytes = max(least_bytes, layer_bytes(ample) // 4)

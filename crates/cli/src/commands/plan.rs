@@ -87,6 +87,8 @@ fn table(fit: &Fit, setting: &Setting, processes: u32, machines: u32, evaluation
     table.row("budget", ByteSize(fit.budget_bytes));
     if matches!(fit.certainty, Certainty::Count | Certainty::Estimate) {
         table.row("stages lie", where_stages_lie(fit, setting));
+    } else if fit.prediction.shelves.is_some() && fit.certainty == Certainty::Formula {
+        table.row("  to read no disk", ByteSize(fit.prediction.ample_budget_bytes()));
     }
     table.row("smallest P for it", fit.smallest_processes_text(""));
     if let Some(text) = fit.on_growing() {

@@ -150,16 +150,12 @@ impl Setting {
         (self.machines / 2 + 1..self.machines).filter(can_carry).count() as u32
     }
 
-    /// A job's need. `--commit-every` adds a journal, and takes more disk. Layers count in full if they fit.
+    /// A job's need. `--commit-every` adds a journal, and takes more disk.
     pub(super) fn need(&self, sizer: &Sizer, count: Option<&Count>, processes: u32) -> Prediction {
         let count = count.map(|count| count.with_disk(self.has_shelf_disk));
         let count = count.map(|count| if self.has_journal { count.with_frequent_commits() } else { count });
-        let need = |shelves_layers| {
-            let need = sizer.need(count.as_ref(), processes, shelves_layers);
-            if self.has_journal { need.with_journal() } else { need }
-        };
-        let fits = |need: &Prediction| need.clone().with_libraries().peak_bytes() <= self.budget_bytes_at(processes);
-        Some(need(false)).filter(fits).unwrap_or_else(|| need(self.has_shelf_disk))
+        let need = sizer.need(count.as_ref(), processes, self.has_shelf_disk);
+        if self.has_journal { need.with_journal() } else { need }
     }
 
     fn ranks_here(&self, processes: u32) -> u64 {

@@ -37,7 +37,10 @@ fn the_prediction_is_not_below_the_peak() {
         let plan = scratch.json(&format!("plan {job} -n 3"));
         let result = scratch.json(&format!("solve {job} -n 3"));
         assert_eq!(plan["fits"], true);
-        assert!(plan["peak_rss_bytes"].as_u64() >= result["peak_rss_bytes"]["max"].as_u64(), "{plan} {result}");
+        let tight = scratch.json(&format!("solve {job} -n 3 --memory {}", plan["peak_rss_bytes"]));
+        for (field, result) in [("ample_budget_bytes", &result), ("peak_rss_bytes", &tight)] {
+            assert!(plan[field].as_u64() >= result["peak_rss_bytes"]["max"].as_u64(), "{plan} {result}");
+        }
         assert!(plan["links"].as_u64() >= result["links"]["max"].as_u64(), "{plan} {result}");
     }
 }

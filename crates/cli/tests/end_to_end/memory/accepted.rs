@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 use super::jobs::{Random, sudden, synthetic};
 use super::{declaring, peak_bytes, published};
 use crate::platform::code_is_mapped_by_page;
-use crate::support::{Running, Scratch};
+use crate::support::{Running, Scratch, folder_in_memory};
 
 /// The budget that a refusal recommends.
 fn smallest_budget_bytes(scratch: &Scratch, command: impl Fn(&str) -> String) -> u64 {
@@ -97,11 +97,13 @@ fn predictions_for_waves_of_shifts() {
 fn the_plans_of_the_large_jobs_are_close_above_their_measured_peaks() {
     let (scratch, measured) = (Scratch::new(), include_str!("../../../../../benchmarks/memory.json"));
     let measured: Value = serde_json::from_str(measured).unwrap();
+    // They were measured with all layers in memory, which is what a plan counts if the folder is on no disk.
+    let Some(folder) = folder_in_memory() else { return };
+    let options = format!("--hosts n[1-512] --no-commit --dir {}", folder.path().join("state").display());
     for name in ["xor-90m", "uniform-90m", "zipf-90m"].into_iter().filter(|_| code_is_mapped_by_page()) {
         let job = serde_json::from_str(&scratch.run(&format!("example {name}")).stdout).unwrap();
         for (processes, point) in measured[name]["hashferry"].as_object().unwrap() {
-            let predicted_bytes =
-                planned_bytes(&scratch, &job, &format!("-n {processes} --hosts n[1-512] --no-commit"));
+            let predicted_bytes = planned_bytes(&scratch, &job, &format!("-n {processes} {options}"));
             let result = json!({"peak_rss_bytes": {"max": point["peak_rss_bytes"]}});
             assert_close_above(predicted_bytes, &result, &format!("{name} at P = {processes}"));
         }
@@ -188,10 +190,7 @@ fn finish_with_a_slow_rank(mut run: Running, rank: u32) -> Value {
 #[test]
 fn the_smallest_budget_holds_with_hot_keys_and_a_slow_receiver() {
     let scratch = Scratch::new();
-    scratch.write("job.json", synthetic("zipf", 2_000_000, 400, 40).to_string());
-    // A plan that fits counts all layers, though they could go to the disk.
-    let plan: Value = scratch.run("plan job.json -n 20 --memory 3MiB --json").expect(3, &[]).stdout.parse().unwrap();
-    let budget_bytes = plan["peak_rss_bytes"].as_u64().unwrap();
+    let budget_bytes = planned_bytes(&scratch, &synthetic("zipf", 2_000_000, 400, 40), "-n 20");
     let command = |bytes: u64| format!("solve job.json -n 20 --json --memory {bytes}");
     scratch.run(&command(budget_bytes - 1)).expect(3, &["does not fit"]);
     // Rank 17 owns key 0, the hottest.

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 
 use hashferry::{Column, Combine, Direction, Ends, Keys, Layer, Result, RoundKind, World, engine};
 use rustix::process::Signal;
-use serde_json::{Value, json};
+use serde_json::json;
 
 use super::super::solvers::solver;
 use super::super::{processes_on, signal_all};
@@ -136,8 +136,7 @@ fn layers_of_four_times_the_budget_that_plan_names_give_the_same_bits() {
     let job = json!({"kind": "synthetic", "pattern": "uniform", "terms": 40_000, "layers": 3200, "one_in": 4, "evaluations": 2});
     scratch.write("job.json", job.to_string());
     let (plan, whole) = (scratch.json("plan job.json -n 2"), scratch.json("solve job.json -n 2"));
-    let refused: Value = scratch.run("plan job.json -n 2 --memory 3MiB --json").expect(3, &[]).stdout.parse().unwrap();
-    let [least, ample] = [&refused, &plan].map(|plan| plan["peak_rss_bytes"].as_u64().unwrap());
+    let [least, ample] = ["peak_rss_bytes", "ample_budget_bytes"].map(|field| plan[field].as_u64().unwrap());
     let layer_bytes: u64 =
         ["routing_bytes", "local_bytes"].map(|field| whole[field]["max"].as_u64().unwrap()).iter().sum();
     assert!(layer_bytes > 4 * least && whole["exact_peak_rss_bytes"]["max"].as_u64() <= Some(ample), "{plan} {whole}");
