@@ -67,7 +67,7 @@ P is the number of processes, or *ranks*. `ising-91m` is the main job, with 91 m
 - **The build:** [its roofline](build-by-vectors.md), [one pool for its rows](one-pool-of-sheets.md), [shorter rows](shorter-rows.md), [sweeps with many angles](sweeps-of-many-angles.md), [deep, narrow circuits](deep-and-narrow.md), [fewer waits](fewer-waits.md), [resizing in mid-build](resizing-a-build.md)
 - **Zeros:** [their table](table-of-zeros.md), [the width of fingerprints](wide-fingerprints.md), [notices that stay on their machine](homes.md)
 - **The pruning:** [from the record to the plan](pruning.md), [its traffic](pruning-traffic.md), [fewer passes over a block](fewer-passes-over-a-block.md)
-- **The replay:** [finding cosines](staged-replay.md), [inner loops](replay-kernels.md), [gradients with many angles](gradients-with-many-angles.md), [reading past the page cache](direct-reads.md)
+- **The replay:** [finding cosines](staged-replay.md), [inner loops](replay-kernels.md), [gradients with many angles](gradients-with-many-angles.md), [reading past the page cache](direct-reads.md), [many angles on 16 cores](many-angles-on-16-cores.md)
 - **Large jobs:** [many parameters and points](many-parameters.md), [ten times the gates, steps or qubits](ten-times-the-size.md), [room for a trillion terms](room-for-a-trillion-terms.md)
 - **Before stages, which replaced this engine:** [cosines by windows of gates](pauli-cosines.md), [a random owner hash](pauli-owner-hash.md), [tuning for other circuits](pauli-other-shapes.md)
 
@@ -82,13 +82,13 @@ P is the number of processes, or *ranks*. `ising-91m` is the main job, with 91 m
 ### Memory
 
 - **A rank:** [what it holds](what-a-rank-holds.md), [its resident code](rank-code-floor.md), [what gathered on one rank](what-gathered-on-one-rank.md), [keeping freed pages](keeping-freed-pages.md)
-- **An agent:** [as small as a rank](a-small-agent.md), [what an idle leader costs](merging-reports.md)
+- **An agent:** [as small as a rank](a-small-agent.md), [what an idle leader costs](merging-reports.md), [what it still holds](what-an-agent-still-holds.md)
 - **The peak:** [predicting it](predicting-memory.md), [measuring it](a-true-peak.md)
 
 ### Saving and recovery
 
 - **Cuts:** [agreeing on where to cut](safe-points.md), [an image or a journal](image-or-journal.md) (since then, [the propagator saves only images](the-propagator-keeps-no-journal.md)), [commits that share the shelf's bytes](commits-share-the-shelf.md), [ranks that write those bytes themselves](ranks-write-deposits.md)
-- **The pace:** [why no simpler rule would do](one-rule-for-commits.md), [cuts that outgrow their price](cuts-that-outgrow-their-price.md), [copies that travel ahead](saving-full-machines.md) (replaced by local saves, 15)
+- **The pace:** [why no simpler rule would do](one-rule-for-commits.md), [cuts that outgrow their price](cuts-that-outgrow-their-price.md), [copies that travel ahead](saving-full-machines.md) (replaced by local saves, 15), [the disk after the build](the-disk-after-the-build.md)
 - **Resuming:** [restoring only what the next step needs](lazy-restores.md), [catching up behind the job](catching-up-behind.md), [building again when both copies are lost](building-again.md)
 - **Folders:** [put back from a backup](folders-put-back.md), [locks on shared storage](folder-locks.md)
 

@@ -118,9 +118,9 @@ fn plan_says_how_many_losses_the_job_survives() {
     assert_eq!(host.run(&scratch, &plan("n[1-9] --json")).json()["losses_survived"], 3);
 }
 
-/// A cgroup that leaves about so much to the ranks.
+/// A cgroup that leaves about so much to the ranks, beside 13 MiB for the agent and 2 that the launcher holds.
 fn host_with(room_bytes: u64) -> Option<Cgroup> {
-    let limit = ((room_bytes + (18 << 20)) * 32 / 31).to_string();
+    let limit = ((room_bytes + (15 << 20)) * 32 / 31).to_string();
     Cgroup::new("memory", [("memory.limit_in_bytes", &limit), ("memory.max", &limit)])
 }
 
