@@ -78,7 +78,7 @@ def raise_ghosts(trial: Trial, draw: Random) -> None:
         seen = len(trial.record.events)
         trial.wait(lambda: False, 2 * trial.timeout_s + 2)
         for event in trial.since(seen):
-            if event.get("host") in ghosts and PROGRESS.search(event.get("line", "")):
+            if event["kind"] == "log" and event["host"] in ghosts and PROGRESS.search(event["line"]):
                 raise Stuck(f"a host that was replaced has gone on: {event}")
     trial.wait(lambda: False, 4)
     for ghost in ghosts:

@@ -22,6 +22,7 @@ RACES = {
     "a_job_that_is_hit_often_crawls",
     "a_job_that_is_hit_often_gives_up",
     "prediction_refuses_a_job_that_would_fit",
+    "resumed_rank_passes_the_least_budget",
     "the_leader_grows_with_the_machines",
 }
 # These take over half a minute, or a gigabyte of memory.
