@@ -43,10 +43,10 @@ class Case:
         self.calm = self.run_calmly(self.processes)
         self.calm_s, self.calm_cpu_s = self.calm["seconds"]["total"], sum(os.times()[2:4]) - used_s
 
-    def output(self, arguments: str, status: int = 0) -> Any:
+    def output(self, arguments: str) -> Any:
         command = [self.binary, *arguments.split(), "--json"]
         done = subprocess.run(command, cwd=self.folder, capture_output=True, text=True)
-        if done.returncode != status:
+        if done.returncode:
             raise Stuck(f"{arguments} in {self.folder.name} exited with {done.returncode}: {done.stderr}")
         return json.loads(done.stdout)
 

@@ -58,11 +58,8 @@ def short_disk(case: Case) -> None:
 def advice(case: Case) -> None:
     """A job of known size is refused before it starts, and then gets just what the refusal names."""
     options = "--count count" if case.job["kind"] == "pauli" else ""
-    planning = f"plan job.json -n {case.processes} --commit-every {case.pace} {options}"
-    plan = case.output(planning)
-    # A plan that fits counts all layers, so only a refused one gives the least budget.
-    least = (plan if options else case.output(f"{planning} --memory 1MiB", 3))["peak_rss_bytes"]
-    short, seen = int(least * case.random.uniform(0.7, 0.99)), len(case.recorder.events)
+    plan = case.output(f"plan job.json -n {case.processes} --commit-every {case.pace} {options}")
+    short, seen = int(plan["peak_rss_bytes"] * case.random.uniform(0.7, 0.99)), len(case.recorder.events)
     with case.recorder.expecting(49, "too little memory", says=[r"would do: --memory \d"], never=[BEGUN.pattern]):
         case.finish([case.start(f"--dir state --memory {short} {options}")], 3)
     figures = [figure for _, figure in logged(case.recorder.events[seen:], ADVICE)]

@@ -58,7 +58,7 @@ class Sizes:
         for processes in (first, 2 * first, 4 * first, 8 * first):
             options = f"job.json -n {processes} --json"
             count = f"--count count-{processes}" if job["kind"] == "pauli" else ""
-            budget = self.run(f"plan {options} {count or '--memory 1MiB'}", job)["result"]["peak_rss_bytes"]
+            budget = self.run(f"plan {options} {count}", job)["result"]["peak_rss_bytes"]
             self.refusal("half the memory", f"solve {options} {count} --dir unmade --memory {budget // 2}", 3, "budget")
             outcome = self.run(f"solve {options} --memory {budget}")
             self.recorder.add("memory", name=name, processes=processes, budget=budget, **outcome)

@@ -234,11 +234,8 @@ class Setting:
         )
         words += f" --machines {self.count}" * (not self.machines)
         changes = list(map(self.changes, range(len(self.builds)))) if self.mode == "points" else [{}]
-        # A plan that fits counts all layers, so only a refused one gives the least budget.
-        is_refused = self.mode == "synthetic" and field == "peak_rss_bytes"
-        words += " --memory 1MiB" * is_refused
         plans = [jobs.run(self.binary, words, self.job | change, self.folder) for change in changes]
-        if failed := [plan.stderr for plan in plans if plan.returncode != 3 * is_refused]:
+        if failed := [plan.stderr for plan in plans if plan.returncode]:
             raise Stuck(f"plan failed: {failed[0]}")
         return max(int(json.loads(plan.stdout)[field]) for plan in plans)
 
