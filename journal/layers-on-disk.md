@@ -35,6 +35,7 @@ Where a volume is forgotten before the stream has it, the stream gets zeros. The
 - **Closing the queue of direct reads takes tens of milliseconds,** and each sealed string ends a reader. So a sweep opens one only after 16 MiB.
 - **Readers know volumes by number.** Removing the forgotten ones from the list would have had the window hand over the wrong volume. They keep their places.
 - **`plan` has two figures now.** It first gave the one with all layers whenever that fitted, so as to change nothing for jobs that fit. But the manual calls its figure the least budget, and a tester found that checks which relied on that had silently become looser. So it always gives the least. `declare` returns a peak, and keeps the first rule.
+- **The shelf's code took a small synthetic rank 1% past its plan.** Such a rank now sheds the code of its start, which saves 300 KiB. Shedding after each phase saved 650, but plans were then over 1.5 times the peaks, and their constants need fitting anew.
 - **A drop can fail now,** since it may read the disk, and its calls return nothing. The arena keeps the error for its next use, or for the next cut.
 
 ## Measured

@@ -67,6 +67,9 @@ class GuardedQubits(int):
                     raise InputError(
                         "the job's terms may not be the observable's own; give term_values=True to hashferry.qiskit.job"
                     )
+            case "takes_gates":
+                if value:
+                    raise InputError("this converted job cannot take other gates, since nothing would check them")
             case "values_of_last":
                 pass  # The gates check it.
             case _:

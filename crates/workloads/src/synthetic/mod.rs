@@ -119,6 +119,8 @@ impl<N: Number> Solver<N> {
     }
 
     fn solve(mut self, world: &mut World) -> Result<Option<Answer>> {
+        // The code of the start, of a resume and of a resize has run.
+        world.budget().shed_finished_code();
         if self.progress.stage == Stage::Loading {
             let keys = load::own_keys(world, &self.rules)?;
             self.table = Table::from_keys(world.budget(), 1, keys);

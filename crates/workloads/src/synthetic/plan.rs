@@ -39,7 +39,7 @@ const MOST_HOT_LANES: f64 = 15.0;
 const HELD_BYTES: f64 = 24.0;
 
 /// What this solver may run beyond the code of a bare rank, in a build with no link-time optimisation.
-const CODE_BYTES: u64 = 448 << 10;
+const CODE_BYTES: u64 = 384 << 10;
 
 /// Rounds are allowed all of their buffers at their largest at once. One part in so many of that serves for the code.
 const SPARE_ROUND_PARTS: u64 = 4;
