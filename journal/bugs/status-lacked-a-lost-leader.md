@@ -4,4 +4,7 @@
 
 **The cause,** by reading. A leader listed the absent hosts only at its beats, and a new one starts with an empty list. A small job can be taken over within one beat.
 
-**The fix.** It lists them at every step, which reads every report anyway. The failure was not reproduced, so no test has been seen to fail without this.
+**The fix.** A leader that succeeds a silent one lists them at once. The failure was not reproduced, so no test has been seen to fail without this.
+
+**Tried first:** listing them at every step. The simulation `an_outage_is_no_time_waited_for_those_whose_links_come_back_last` then had a needless take-over. That sends more directives, and so draws other delays.
+Whether other delays alone can bring that take-over is not traced.

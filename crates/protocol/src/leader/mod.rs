@@ -152,6 +152,8 @@ impl Leader {
         (self.missed, self.directive.catch_up) = (away, last.catch_up.clone());
         if self.since - heard > self.config.lull() {
             self.slowness.note_silent_leader(last.leader, self.since - heard, self.since);
+            // A take-over may come before the first beat.
+            self.note_absences(self.since);
         }
         if last.has_resigned || last.is_slow(last.leader.machine) {
             self.directive.slow.clone_from(&last.slow);
@@ -178,7 +180,9 @@ impl Leader {
         let must_look = std::mem::take(&mut self.membership.was_missed) || is_beat;
         let sentence = must_look.then(|| self.judge_members(now)).flatten();
         self.learn(now, is_beat);
-        self.note_absences(now);
+        if is_beat {
+            self.note_absences(now);
+        }
         self.answer_leavers(now);
         self.follow_applications(now);
         self.follow_returns(now, is_beat);
