@@ -19,7 +19,7 @@ use crate::limits::{
 const PROCESS_BYTES: u64 = 1920 << 10;
 
 /// What a kernel maps besides, if it cannot map code a page at a time. That varies with how the program was linked.
-const UNUSED_CODE_BYTES: u64 = 2816 << 10;
+const UNUSED_CODE_BYTES: u64 = 3072 << 10;
 
 /// The most that such a rank holds before it can ask for that. It is gone before the job's data comes.
 const STARTING_BYTES: u64 = 2688 << 10;

@@ -39,10 +39,12 @@ const MOST_HOT_LANES: f64 = 15.0;
 const HELD_BYTES: f64 = 24.0;
 
 /// What this solver may run beyond the code of a bare rank, in a build with no link-time optimisation.
-const CODE_BYTES: u64 = 384 << 10;
+const CODE_BYTES: u64 = 336 << 10;
 
-/// Rounds are allowed all of their buffers at their largest at once. One part in so many of that serves for the code.
-const SPARE_ROUND_PARTS: u64 = 4;
+/// Rounds are allowed all of their buffers at their largest at once. One part in so many of that serves for the code,
+/// up to so many bytes.
+const SPARE_ROUND_PARTS: u64 = 3;
+const MOST_SPARE_BYTES: u64 = 480 << 10;
 
 /// The need of the worst process at any P, from the job's fields alone, without or with a disk for its layers.
 pub fn plan(job: &SyntheticJob) -> impl Fn(u32, bool) -> Prediction + use<> {
@@ -52,7 +54,8 @@ pub fn plan(job: &SyntheticJob) -> impl Fn(u32, bool) -> Prediction + use<> {
         let mut phases = vec![sorting(job, processes), loading(job, processes)];
         phases.extend(building_and_evaluating(job, &sends, processes, has_disk));
         for phase in &mut phases {
-            phase.parts[0].1 += CODE_BYTES.saturating_sub(phase.part_bytes(Prediction::ROUNDS) / SPARE_ROUND_PARTS);
+            let spare_bytes = (phase.part_bytes(Prediction::ROUNDS) / SPARE_ROUND_PARTS).min(MOST_SPARE_BYTES);
+            phase.parts[0].1 = phase.parts[0].1 + CODE_BYTES - spare_bytes;
         }
         let most = |field: fn(&Prediction) -> u64| phases.iter().map(field).max().unwrap_or(0);
         let (disk_bytes, links) = (most(|phase| phase.disk_bytes), most(|phase| phase.links));
