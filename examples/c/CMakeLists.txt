@@ -7,7 +7,7 @@ if(NOT CMAKE_BUILD_TYPE)
 endif()
 add_compile_options(-Wall -Wextra -Werror)
 
-find_package(hashferry 0.2 REQUIRED)
+find_package(hashferry 0.3 REQUIRED)
 
 # For `hashferry run`.
 add_executable(walks ported.cpp)

@@ -11,7 +11,7 @@ if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
     add_compile_options(-mpopcnt)
 endif()
 
-find_package(hashferry 0.2 REQUIRED)
+find_package(hashferry 0.3 REQUIRED)
 
 foreach(example IN ITEMS heat own_arrays own_index own_pairs propagation walks)
     add_executable(${example} ${example}.cpp)
