@@ -1,9 +1,10 @@
 #!/usr/bin/env python3
 """Serves gradients of one very large job while faults come from outside. Start it on every host, with HASHFERRY_SECRET.
 
-The first host asks for a point and its two neighbours along a line, over and over, until it gets SIGUSR1. It prints a
-line of JSON for each answer. It exits with 1 if an answer changed, or if the gradient and the differences disagree.
-Every host keeps the peaks of its cgroup and of its disk in --usage.
+The host with --ask is also the client, so choose one that will not be lost. It asks for a point and its two neighbours
+along a line, over and over, and prints a line of JSON for each answer. SIGUSR1 makes it stop the job. It exits with 1
+if an answer changed, or if the gradient and the differences disagree.
+Every host adds a line to --usage every few seconds, with its peaks so far and its processor's time.
 """
 
 from __future__ import annotations
@@ -19,12 +20,19 @@ import sys
 import tempfile
 import threading
 import time
+from contextlib import suppress
 from pathlib import Path
+
+from recovery import children
 
 POINT, DIRECTION, STEP = (0.7, 1.4), (1.0, 2.0), 1e-5
 POINTS = [[x + side * STEP * d for x, d in zip(POINT, DIRECTION, strict=True)] for side in (0, 1, -1)]
 # Central differences are off by about the step squared times the third derivative.
 TOLERANCE = 1e-6
+LOOK_SECONDS, LOOKS_A_LINE = 0.5, 10
+# The first fields of /proc/stat, in ticks.
+TICKS = ["user", "nice", "kernel", "idle", "on_disk", "interrupts", "soft_interrupts", "stolen"]
+STOPPED = 75
 
 
 def counters(path: Path) -> dict[str, int]:
@@ -40,34 +48,42 @@ def cgroup_usage(cgroup: Path) -> dict[str, int]:
     return {"charged": charged, "held": charged - stat["active_file"] - stat["inactive_file"], "oom_kills": kills}
 
 
-def bytes_read() -> int:
-    """From all of this host's disks."""
-    return 1024 * counters(Path("/proc/vmstat"))["pgpgin"]
+def peak_bytes(pid: int) -> int:
+    with suppress(OSError, IndexError):
+        return 1024 * int(Path(f"/proc/{pid}/status").read_text().split("VmHWM:")[1].split()[0])
+    return 0
 
 
-def watch(arguments: argparse.Namespace) -> None:
+def watch(arguments: argparse.Namespace, agent: int) -> None:
     peaks: dict[str, int] = {}
     disk_before = shutil.disk_usage(arguments.folder).used
-    while True:
-        usage = cgroup_usage(arguments.cgroup) | {"disk": shutil.disk_usage(arguments.folder).used - disk_before}
-        higher = {name: max(count, peaks.get(name, 0)) for name, count in usage.items()}
-        if higher != peaks:
-            arguments.usage.write_text(json.dumps(peaks := higher))
-        time.sleep(0.5)
+    with arguments.usage.open("w") as lines:
+        for look in itertools.count():
+            disk = shutil.disk_usage(arguments.folder).used - disk_before
+            usage = cgroup_usage(arguments.cgroup) | {"disk": disk, "agent": peak_bytes(agent)}
+            with suppress(OSError):
+                usage["rank"] = max(map(peak_bytes, children(agent)), default=0)
+            peaks |= {name: max(count, peaks.get(name, 0)) for name, count in usage.items()}
+            if look % LOOKS_A_LINE == 0:
+                ticks = dict(zip(TICKS, map(int, Path("/proc/stat").read_text().split()[1:9]), strict=True))
+                read = 1024 * counters(Path("/proc/vmstat"))["pgpgin"]
+                now = {"time": round(time.time(), 1), "disk_now": disk, "read": read}
+                print(json.dumps(now | peaks | ticks), file=lines, flush=True)
+            time.sleep(LOOK_SECONDS)
 
 
-def converse(launcher: subprocess.Popen[str], is_over: threading.Event) -> bool:
+def converse(client: subprocess.Popen[str], is_over: threading.Event) -> bool:
     """Returns whether the answers were right."""
-    assert launcher.stdin and launcher.stdout
+    assert client.stdin and client.stdout
 
     def reply(kind: str) -> str:
-        assert launcher.stdout
-        began, read_before = time.monotonic(), bytes_read()
-        line: str = launcher.stdout.readline()
+        assert client.stdout
+        began = time.monotonic()
+        line: str = client.stdout.readline()
         if not line:
-            raise SystemExit(f"the job ended with {launcher.wait()}")
-        cost = {"seconds": round(time.monotonic() - began, 2), "bytes_read": bytes_read() - read_before}
-        print(json.dumps({"time": round(time.time(), 1), **cost, kind: json.loads(line)}), flush=True)
+            raise SystemExit(f"the client ended with {client.wait()}")
+        times = {"time": round(time.time(), 1), "seconds": round(time.monotonic() - began, 2)}
+        print(json.dumps(times | {kind: json.loads(line)}), flush=True)
         return line
 
     reply("build")
@@ -75,10 +91,9 @@ def converse(launcher: subprocess.Popen[str], is_over: threading.Event) -> bool:
     for point in itertools.cycle(POINTS):
         if is_over.is_set() and len(answers) >= len(POINTS):
             break
-        print(json.dumps(point), file=launcher.stdin, flush=True)
+        print(json.dumps(point), file=client.stdin, flush=True)
         answers.append(reply("answer"))
-    launcher.stdin.close()
-    reply("result")
+    client.stdin.close()
     changed = sum(answer != answers[number % len(POINTS)] for number, answer in enumerate(answers))
     middle, above, below = map(json.loads, answers[: len(POINTS)])
     slope = sum(g * d for g, d in zip(middle["gradient"], DIRECTION, strict=True))
@@ -90,9 +105,9 @@ def converse(launcher: subprocess.Popen[str], is_over: threading.Event) -> bool:
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--binary", type=Path, default=Path(__file__).parent.parent / "target/release/hashferry")
-    parser.add_argument("--index", type=int, required=True, help="this host's place in the list, from 0")
+    parser.add_argument("--ask", metavar="HOSTS", help="be the client too, and call these hosts")
     parser.add_argument("--cgroup", type=Path, required=True, help="the folder of a cgroup that limits memory")
-    parser.add_argument("--usage", type=Path, required=True, help="a file for this host's peaks, in bytes")
+    parser.add_argument("--usage", type=Path, required=True, help="a file for this host's peaks and ticks")
     parser.add_argument("--folder", type=Path, default=Path("/var/tmp"), help="on each host's own disk")
     parser.add_argument("--changes", default="{}", metavar="JSON", help="keys of `ising-91m` to replace")
     parser.add_argument("options", nargs="*", help="for `hashferry solve`, after --, with -n and the hosts")
@@ -103,16 +118,20 @@ def main() -> int:
     arguments, is_over = parse_arguments(), threading.Event()
     signal.signal(signal.SIGUSR1, lambda *_: is_over.set())
     job = json.loads(subprocess.check_output([arguments.binary, "example", "ising-91m"]))
-    threading.Thread(target=watch, args=(arguments,), daemon=True).start()
     with tempfile.TemporaryDirectory(dir=arguments.folder) as folder:
         Path(folder, "job.json").write_text(json.dumps(job | json.loads(arguments.changes)))
         command = ["sh", "-c", 'echo $$ > "$0/cgroup.procs" && exec "$@"', arguments.cgroup, arguments.binary]
-        command += ["solve", f"{folder}/job.json", "--dir", f"{folder}/state", "--points", "-", "--json"]
-        pipe = subprocess.DEVNULL if arguments.index else subprocess.PIPE
+        command += ["solve", f"{folder}/job.json", "--dir", f"{folder}/state", "--serve"]
         print(f"launched at {time.time():.1f}", file=sys.stderr, flush=True)
-        with subprocess.Popen(command + arguments.options, stdin=pipe, stdout=pipe, text=True) as launcher:
-            is_right = arguments.index > 0 or converse(launcher, is_over)
-        return launcher.returncode or int(not is_right)
+        with subprocess.Popen(command + arguments.options, stdin=subprocess.DEVNULL) as launcher:
+            threading.Thread(target=watch, args=(arguments, launcher.pid), daemon=True).start()
+            is_right = True
+            if arguments.ask:
+                ask, pipe = [arguments.binary, "ask", f"{folder}/job.json", "--hosts", arguments.ask], subprocess.PIPE
+                with subprocess.Popen(ask, stdin=pipe, stdout=pipe, text=True) as client:
+                    is_right = converse(client, is_over)
+                launcher.terminate()
+        return int(launcher.returncode != STOPPED or not is_right)
 
 
 if __name__ == "__main__":

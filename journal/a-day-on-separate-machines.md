@@ -65,3 +65,7 @@ By these figures a day's work takes about 410 s with either program, where the a
 
 The slowest of 32 machines is busy for 65 to 85% of a gradient, and the typical one for 40%. So no change to the waits can gain more than a third. The rest is that machine's processor: about two fifths for the ranks, and the remainder for the tunnel and the router.
 What could still gain is to give slow machines fewer ranks once a long series has shown their speed.
+
+## The whole day
+
+The figure above is counted from short runs of one circuit. What does a whole day take, in turn with the release, and on circuits with an angle for each gate? On one host the ranks share 32 cores and wait for no network, so it needs the same 32 machines.

@@ -1,0 +1,12 @@
+# Ten billion terms with parity
+
+[The earlier runs](ten-billion-terms.md) lost about 20 minutes to a rack, and filled their disks with 155 to 220 bytes a term. [Parity](parity-for-saves.md) aims at 3 minutes and 80 bytes, and has run only on one host.
+
+## The rehearsal's questions
+
+On one host, all machines share a disk, a page cache and a loopback, so a rebuild from parity takes a second and proves nothing about the time. With 72 million terms on each of 16 machines of 2.5 GiB, as in the real run:
+
+1. How full is the fullest disk, and what share of a calm build goes into saving?
+2. What do a lost rack, a host soon after, and a host while serving cost? Four spares stand in, so it takes 20 machines.
+
+The victims and the moments are drawn before each run.
