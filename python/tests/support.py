@@ -2,14 +2,16 @@
 
 import contextlib
 import os
+import random
 import select
 import signal
+import socket
 import subprocess
 import sys
 import tempfile
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import numpy as np
@@ -27,6 +29,25 @@ def command(*arguments: object) -> subprocess.CompletedProcess[str]:
 
 def run_ranks(options: str, program: Path, *arguments: object) -> subprocess.CompletedProcess[str]:
     return command("run", *options.split(), "--", sys.executable, program, *arguments)
+
+
+@contextlib.contextmanager
+def claimed_port() -> Iterator[int]:
+    """A port below those that the kernel hands to outgoing links, so that it is free on every host's address.
+
+    A listener on an address that no host has keeps other tests, the Rust ones too, from choosing it.
+    """
+    lowest = int(Path("/proc/sys/net/ipv4/ip_local_port_range").read_text().split()[0])
+    # Drawn, since the agents of the last test may outlive their claim by a moment.
+    for port in random.Random().sample(range(lowest // 2, lowest), 100):
+        try:
+            claim = socket.create_server(("127.0.255.1", port))
+        except OSError:
+            continue
+        with claim:
+            yield port
+        return
+    raise OSError(f"no port is free below {lowest}")
 
 
 def status(pid: int) -> tuple[str, int]:

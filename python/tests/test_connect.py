@@ -3,7 +3,6 @@
 import contextlib
 import json
 import signal
-import socket
 import subprocess
 from collections.abc import Iterator, Mapping
 from pathlib import Path
@@ -13,7 +12,7 @@ import pytest
 
 import hashferry
 from hashferry import InputError, JobError, PauliJob
-from support import RING_JOB
+from support import RING_JOB, claimed_port
 
 pytestmark = pytest.mark.filterwarnings("ignore::hashferry.AccuracyWarning")
 
@@ -24,8 +23,7 @@ POINT = [0.1, 0.2]
 def serving(job: Mapping[str, Any], folder: Path) -> Iterator[tuple[int, list["subprocess.Popen[bytes]"]]]:
     """The port, and the launchers of three hosts."""
     (folder / "job.json").write_text(json.dumps(job))
-    with socket.create_server(("127.0.255.1", 0)) as claim, contextlib.ExitStack() as stack:
-        port = claim.getsockname()[1]
+    with claimed_port() as port, contextlib.ExitStack() as stack:
         solve = [str(hashferry.executable()), "solve", "job.json", "-n3", "--serve", "--hosts=127.0.0.[31-33]"]
         solve += [f"--port={port}", "--timeout=3s"]
         hosts = [subprocess.Popen([*solve, f"--machine={k}", f"--dir=disk-{k}"], cwd=folder) for k in range(3)]

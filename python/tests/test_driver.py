@@ -5,7 +5,6 @@ import json
 import multiprocessing
 import os
 import signal
-import socket
 import subprocess
 import sys
 import threading
@@ -18,7 +17,7 @@ from scipy.optimize import minimize
 
 import hashferry
 from hashferry import PauliJob
-from support import RING_JOB, ROOT, command, family, is_running, ranks, wait_until
+from support import RING_JOB, ROOT, claimed_port, command, family, is_running, ranks, wait_until
 
 COSINE_JOB = {
     "kind": "pauli",
@@ -231,8 +230,8 @@ def test_the_example_finds_a_minimum() -> None:
 
 def test_a_driver_whose_host_is_paused_gets_its_answer(monkeypatch: pytest.MonkeyPatch, tmp_path: Path) -> None:
     monkeypatch.setenv("HASHFERRY_SECRET", "a secret of the tests")
-    with socket.create_server(("127.0.255.1", 0)) as claim, contextlib.ExitStack() as stack:
-        cluster = ["--hosts=127.0.0.[31-33]", f"--port={claim.getsockname()[1]}", "--timeout=1s", "--max-restarts=100"]
+    with claimed_port() as port, contextlib.ExitStack() as stack:
+        cluster = ["--hosts=127.0.0.[31-33]", f"--port={port}", "--timeout=1s", "--max-restarts=100"]
         cluster.append(f"--dir={tmp_path / 'state'}")
         solve = [str(hashferry.executable()), "solve", str(RING_JOB), "-n3", "--points=-", *cluster]
         others = [subprocess.Popen([*solve, f"--machine={k}"], stderr=subprocess.PIPE, text=True) for k in (1, 2)]

@@ -2,7 +2,6 @@
 
 import os
 import signal
-import socket
 import subprocess
 import sys
 from pathlib import Path
@@ -10,7 +9,7 @@ from pathlib import Path
 import pytest
 
 from hashferry import InputError, JobError, PauliJob
-from support import is_running, wait_until
+from support import claimed_port, is_running, wait_until
 
 JOB = {
     "kind": "pauli",
@@ -75,8 +74,8 @@ def test_tasks_of_one_srun_are_jobs_of_their_own_or_all_fail(
         "SLURM_STEP_NODELIST": "127.0.0.[31-32]",
         "HASHFERRY_SECRET": "a secret of the tests",
     }
-    with socket.create_server(("127.0.255.1", 0)) as claim:
-        port = "" if "machines" in options else f"'--port={claim.getsockname()[1]}'"
+    with claimed_port() as claim:
+        port = "" if "machines" in options else f"'--port={claim}'"
 
         def start(task: int) -> subprocess.Popen[str]:
             program = (

@@ -2,7 +2,6 @@
 
 import os
 import shutil
-import socket
 import subprocess
 import sys
 import time
@@ -13,7 +12,7 @@ import numpy
 import pytest
 
 import hashferry
-from support import ROOT
+from support import ROOT, claimed_port
 
 STORED = ROOT / "tests/folders/396046d6"
 UNLISTED = [os.path.realpath(sys.executable), sys.base_prefix, Path(numpy.__file__).parents[1]]
@@ -107,8 +106,8 @@ def test_such_a_log_may_differ_between_hosts(tmp_path, monkeypatch):
         Path(folder, "more").write_text(f"the log of host {machine}")
         return launch(options=[*place, f"--machine={machine}"], folder=folder)
 
-    with socket.create_server(("127.0.255.1", 0)) as claim, ThreadPoolExecutor(2) as pool:
-        place = ["--hosts=127.0.7.[1-2]", f"--port={claim.getsockname()[1]}"]
+    with claimed_port() as port, ThreadPoolExecutor(2) as pool:
+        place = ["--hosts=127.0.7.[1-2]", f"--port={port}"]
         first, _ = pool.map(run_host, [0, 1])
     assert first.stdout == "30030\n", first.stderr
 
