@@ -93,6 +93,26 @@ Each of the README's commands ran once at `afd763bc`, in a fresh clone on two co
 The first took 7:46 minutes. The tests passed in 37:07, which misses the 30: 12 to build, 17 for Rust and C, and 8 for Python with its build.
 They used 64 CPU minutes, and left out ten tests' cgroups. `scripts/check-installs.sh` passed on the same code.
 
+## CI on 32 cores
+
+At `945eb5a1`, `.ci/run` took 25 to 27 minutes, and should take 20. One log had the end-to-end and the long tests ending after 770 s, of which the former took 182.
+The rest was a chain of things that each leave most cores idle: the unit tests of twelve crates, one program at a time; pip and the extension's build;
+pytest on six workers; and the Python linters. The tests also waited for the linters, and for a second Python's install and tests.
+
+| | before | now |
+| --- | --- | --- |
+| first | build, lint, the wheel with its tests | build, the wheel. Lint and the scan start too, and nothing waits for them |
+| then | all Rust tests, beside the long ones | Rust's whole jobs, beside the long tests and the package's install |
+| then | the install, then pytest on 6 workers | pytest on 10 workers, beside the unit tests on 8 threads |
+| last | Python's lint and the known bugs | nothing: those two and the wheel's tests follow the long tests |
+
+- **The same tests run.** `cargo test --unit-graph` lists no test program or doctest for the plain command that `--test '*'`, `--lib --bins` and `--doc` lack between them, and no other features.
+  Choosing crates with `-p` would have changed the features, and compiled everything again.
+- **pytest does not run beside the end-to-end tests.** That would save some three minutes more. But both have deadlines, and 40 jobs at once already fill the cores.
+- **The install waits for the wheel,** since both stage their files in `target/python/data`.
+- **Under 16 cores** `test.sh` runs its four parts in turn.
+- A failed test no longer ends `test.sh`, so one run shows all failures. With stand-ins for the tools, a failure of each of 13 steps failed `.ci/run`.
+
 ## What is left
 
 The command has no room to grow. `python/` still compiles the library for itself, for about 190 s. To share that, it would have to join the workspace and be

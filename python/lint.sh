@@ -1,5 +1,5 @@
 #!/bin/sh
-# Lints all Python, and the package's Rust. It needs the environment that check.sh makes.
+# Lints all Python, and the package's Rust. It needs the environment that install.sh makes.
 set -eu
 cd "$(dirname "$0")/.."
 PATH=$PWD/target/python/venv/bin:$PATH

@@ -1,10 +1,8 @@
 #!/bin/sh
-# Builds the wheel, and tests it beside the oldest Python and packages that it allows.
+# Tests the wheel that scripts/wheel.sh has left in dist/, beside the oldest Python and packages that it allows.
 #
-# It needs micromamba, with which it installs that Python from conda-forge under target/. An argument goes to scripts/wheel.sh.
+# It needs micromamba, with which it installs that Python from conda-forge under target/.
 set -eu
-rm -f "$(dirname "$0")"/../dist/hashferry-*.whl
-"$(dirname "$0")"/../scripts/wheel.sh "$@"
 cd "$(dirname "$0")/.."
 
 version=$(sed -n 's/^requires-python = ">=\(.*\)"/\1/p' pyproject.toml)

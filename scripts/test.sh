@@ -14,15 +14,16 @@ esac
 
 # Line tables take a fifth of the build's time. A failure names its line without them.
 export CARGO_PROFILE_DEV_DEBUG="${CARGO_PROFILE_DEV_DEBUG:-false}"
+cores=$(nproc) MANY_CORES=16
 # Many tests wait for a timeout, so two at a time would leave two cores idle.
-export RUST_TEST_THREADS="${RUST_TEST_THREADS:-$(($(nproc) < 4 ? 4 : $(nproc)))}"
+export RUST_TEST_THREADS="${RUST_TEST_THREADS:-$((cores < 4 ? 4 : cores))}"
 
 # Runs `cargo test` with the other arguments, and then with each long test's name after the prefix that is the first.
 with_long_tests() {
     prefix=$1
     shift
     # shellcheck disable=SC2046 # No name has a space.
-    cargo test --workspace --locked "$@" -- --exact $(sed -n "s/^[a-z]/$prefix&/p" scripts/long-tests.txt)
+    cargo test --workspace --locked --no-fail-fast "$@" -- --exact $(sed -n "s/^[a-z]/$prefix&/p" scripts/long-tests.txt)
 }
 
 missing=
@@ -35,19 +36,56 @@ if [ -n "$missing" ] && [ "${CI:-}" = true ]; then
     exit 1
 fi
 
-HASHFERRY_LEFT_OUT=$(mktemp)
+HASHFERRY_LEFT_OUT=$(mktemp) log=$(mktemp)
 export HASHFERRY_LEFT_OUT
-trap 'rm -f "$HASHFERRY_LEFT_OUT"' EXIT
+trap 'rm -f "$HASHFERRY_LEFT_OUT" "$log"' EXIT
+
+rust_tests() {
+    with_long_tests --skip= ${missing:+--exclude hashferry-c} "$@"
+}
+
+whole_jobs() {
+    rust_tests --test '*'
+}
+
+unit_tests() {
+    [ "$cores" -lt $MANY_CORES ] || RUST_TEST_THREADS=$(((RUST_TEST_THREADS + 3) / 4))
+    rust_tests --lib --bins && rust_tests --doc
+}
+
+python_package() {
+    nice python/install.sh
+}
+
+python_tests() {
+    python/check.sh --installed ${missing:+-k 'not mpirun'}
+}
+
+# Runs two functions, at once if there are cores for that. The second's output follows the first's.
+both() {
+    status=0
+    if [ "$cores" -lt $MANY_CORES ]; then
+        "$1" || status=$?
+        "$2" || status=$?
+    else
+        "$2" >"$log" 2>&1 &
+        "$1" || status=$?
+        wait $! || status=$?
+        cat "$log"
+    fi
+    return $status
+}
 
 if [ "$*" = --long ]; then
     with_long_tests '' --exclude hashferry-c --lib --test end_to_end
-elif [ -z "$missing" ]; then
-    with_long_tests --skip=
-    python/check.sh
 else
-    echo "SKIPPED: $lack" >>"$HASHFERRY_LEFT_OUT"
-    with_long_tests --skip= --exclude hashferry-c
-    python/check.sh -k 'not mpirun'
+    [ -z "$missing" ] || echo "SKIPPED: $lack" >>"$HASHFERRY_LEFT_OUT"
+    rust_tests --no-run
+    # Whole jobs have deadlines, in Rust and in Python, so those two never run at once.
+    failed=0
+    both whole_jobs python_package || failed=1
+    both python_tests unit_tests || failed=1
+    [ $failed = 0 ] || { echo 'Some tests failed: see above.' >&2 && exit 1; }
 fi
 
 if [ -s "$HASHFERRY_LEFT_OUT" ]; then
