@@ -154,6 +154,11 @@ That showed 6, 18, 37, 54, 70 and 83% at 15, 29, 43, 57, 71 and 85% of its time,
 
 The ranks make the estimate, since their commits can hold its marks, and the time so far was there already. The launcher adds the evaluations.
 
+## When it is shown
+
+A build shows no time left in its first twentieth, with over 50 pairs a term, or if many points follow it. A propagation afresh shows none until its terms level off, and a rung of `--fit` shows none.
+A build's share can be 20 points too low while the terms of an Ising circuit grow, or 25 too high before a late burst of terms.
+
 ## Left open
 
 - An Ising circuit's share is still too low in the first third. Until its terms level off, it looks like a lattice, which goes on growing.

@@ -54,3 +54,8 @@ Old and new ran in turn, five times each, with commits on, on 16 shared cores of
 
 An access first took a borrow for writing, with a mutex so that threads would not refuse each other. That cost 34 ns. A shared borrow that counts as a write brought it to 22.
 A C++ `Variable` used to keep its pointer, so `*variable` was free. It now costs an access, which is how a look between steps is seen.
+
+## How C++ knows a type
+
+A plain struct of up to 64 KiB is known by its size and the types of its first 32 members, and any other by its size and name. That cannot show two members changing places,
+which is why a saved struct also needs [`HF_MEMBERS`](../docs/cpp.md#types).
