@@ -374,6 +374,7 @@ so the code and tests that they name may be gone.
 
 ## Broken bounds and promises
 
+- [A refusal left its last commit untold](a-refusal-left-its-last-commit-untold.md)
 - [The Estimator was no drop-in, and some sound inputs were refused](the-estimator-was-no-drop-in.md)
 - [Three wrong assumptions about Slurm](N-three-assumptions-about-slurm.md)
 - [A resize saved a count that left out its finished points](B1-a-resize-saved-too-small-a-count.md)

@@ -675,7 +675,7 @@ pub struct CrewState {
     /// The machines whose bytes have arrived damaged.
     pub damaged_from: BTreeSet<u16>,
     pub failure: Option<Error>,
-    /// The last safe point of a rank that has run out of memory.
+    /// The last cut of a rank that has run out of memory.
     pub failed_after: Option<u64>,
     /// The request that it was working on, and what ran out.
     pub refused_request: Option<(u64, String)>,

@@ -64,13 +64,13 @@ impl Crew {
             pids: ranks.iter().map(|_| 0.into()).collect(),
             has_joined: ranks.iter().map(|_| false.into()).collect(),
             awaited_cuts: ranks.iter().map(|_| 0.into()).collect(),
+            last_cuts: ranks.iter().map(|_| 0.into()).collect(),
             token: rank_listener.token.clone(),
             board: Board::new(ranks.len() as u32)?,
             routers,
             trace: trace.map(Mutex::new),
             payload,
             requests: hashferry_control::memory_file("hashferry-requests", 0)?,
-            last_cut: 0.into(),
             stall_nanos: 0.into(),
             writing_nanos: 0.into(),
             cut_bytes: 0.into(),
@@ -247,7 +247,7 @@ impl Crew {
 
     /// The furthest safe point at which a rank has begun to cut.
     pub fn last_cut(&self) -> u64 {
-        self.shared.last_cut.load(Relaxed)
+        self.shared.last_cuts.iter().map(|cut| cut.load(Relaxed)).max().unwrap_or(0)
     }
 
     /// How long the mean rank has spent handing over cuts. Ranks that cut in turn also wait for each other's writes.

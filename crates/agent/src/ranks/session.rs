@@ -329,7 +329,7 @@ impl Session {
                 let bytes = cut.edits.iter().fold(0, |sum: u64, edit| sum.saturating_add(edit.append_bytes));
                 self.uncommitted.push_back((safe_point, awaited, bytes));
                 self.uncommitted_bytes = self.uncommitted_bytes.saturating_add(bytes);
-                self.shared.last_cut.fetch_max(safe_point, Relaxed);
+                self.post.inspect(|post| self.shared.last_cuts[*post].store(safe_point, Relaxed));
                 self.shared.cut_bytes.fetch_add(bytes, Relaxed);
                 if !annex.is_empty() {
                     extend_annex(&mut cut, self.annex.len() as u64, &annex);

@@ -63,7 +63,8 @@ pub struct Shared {
     pub payload: Arc<File>,
     /// Has those that rank 0 was last shown. On its machine the agent writes them, and elsewhere the first rank.
     pub requests: File,
-    pub last_cut: AtomicU64,
+    /// The safe point of the last cut that each has begun to hand over, or 0.
+    pub last_cuts: Vec<AtomicU64>,
     pub stall_nanos: AtomicU64,
     /// What the threads have spent in writing cuts.
     pub writing_nanos: AtomicU64,

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::os::unix::process::ExitStatusExt;
 use std::process::ExitStatus;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use hashferry_control::seal::Damaged;
@@ -131,8 +132,8 @@ impl Tally {
             }
             News::Failed(Failure::Budget(message)) => {
                 fail(ErrorKind::Budget, message);
-                let safe_point = crew.shared.board.read(post as u32).safe_point;
-                view.failed_after = view.failed_after.into_iter().chain([safe_point]).min();
+                let last_cut = crew.shared.last_cuts[post].load(Relaxed);
+                view.failed_after = view.failed_after.into_iter().chain([last_cut]).min();
             }
             News::Failed(Failure::RequestTooLarge { id, message }) => {
                 view.refused_request.get_or_insert((id, format!("rank {rank} on {host}: {message}")));

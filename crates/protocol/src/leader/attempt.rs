@@ -280,10 +280,11 @@ impl Attempt {
         if !is_refused || !is_whole || directive.phase != Phase::Run || self.count_votes(works, directive).is_err() {
             return false;
         }
-        let last_cut = works.iter().map(|(_, work)| work.crew.last_cut).max().unwrap_or(0);
-        let is_made_by_all = works.iter().all(|(_, work)| work.crew.failed_after.is_none_or(|safe| safe >= last_cut));
-        let is_open = last_cut > directive.commits.committed.map_or(0, |point| point.safe_point);
-        is_open && is_made_by_all && !self.is_stop_overdue(works, directive, now)
+        // The others may have gone on to a cut that a failed rank will never make.
+        let crews = || works.iter().map(|(_, work)| &work.crew);
+        let last_cut = crews().filter_map(|crew| crew.failed_after).min().or(crews().map(|crew| crew.last_cut).max());
+        let is_open = last_cut.unwrap_or(0) > directive.commits.committed.map_or(0, |point| point.safe_point);
+        is_open && !self.is_stop_overdue(works, directive, now)
     }
 
     fn look_for_trouble(

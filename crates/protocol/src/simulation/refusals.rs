@@ -66,3 +66,17 @@ fn a_refusal_is_forgotten_once_its_host_is_heard() {
     world.destroy(1);
     assert!(!world.fail(ErrorKind::Resumable, &["giving up waiting"]).message.contains("fit"));
 }
+
+#[test]
+fn the_last_cut_of_a_rank_that_runs_out_is_committed_though_others_have_cut_again() {
+    let mut world = running(2, |_| {});
+    while world.view(0).unwrap().last_cut <= world.reported_safe_point() {
+        world.wait(millis(1)).unwrap();
+    }
+    let view = world.view(0).unwrap();
+    let last_cut = view.last_cut;
+    (view.failure, view.failed_after) = (Some(Error::new(ErrorKind::Budget, "it does not fit")), Some(last_cut));
+    view.last_cut += 1;
+    world.fail(ErrorKind::Budget, &["does not fit"]);
+    assert!(world.reported_safe_point() >= last_cut);
+}
