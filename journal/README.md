@@ -121,4 +121,4 @@ The manual has today's figures, for [one machine](../docs/speed.md), [separate m
 - **Separate machines:** [against 0.1.0](separate-machines.md) ([its records](separate-machines.jsonl)), [where a round's time goes](cost-of-a-round.md), [shelves, zones and rails](shelves-zones-and-rails-on-32-machines.md), [saves and sick hosts](saves-and-sick-hosts-on-separate-machines.md),
   [ten billion terms](ten-billion-terms.md), [where a job's time goes](where-the-time-goes.md), [the new exchange](the-new-exchange-on-separate-machines.md), [a day's work](a-day-on-separate-machines.md)
 - **What safety costs a job without faults:** [the bug fixes](cost-of-the-fixes.md), [steps, errors and checksums](cost-of-steps-errors-and-checksums.md), [growth and guards](cost-of-growth-and-guards.md)
-- **Moved out of the manual:** [every run of recovery](recovery-runs.md), [figures of earlier releases](figures-of-earlier-releases.md)
+- **Moved out of the manual:** [every run of recovery](recovery-runs.md), [what each fault cost](what-each-fault-cost.md), [figures of earlier releases](figures-of-earlier-releases.md)

@@ -6,7 +6,7 @@ to be refused. Each patch was a better guess, and each had a next hole, because 
 an input that was edited in mid-run gave a mixed answer, `run -- solver < deck` answered for no input, a set of strings gave other bits in each run,
 and a cleaner that took the file `sources` ended a sound job.
 
-Now the user and the ranks name the files, and [the manual](../docs/command-line.md#a-folder-belongs-to-one-job) gives the rules. What is not on the list is the
+Now the user and the ranks name the files, and [the manual](../docs/inputs.md) gives the rules. What is not on the list is the
 solver's affair. The price is `--output` for an old result that an argument names, and `--input` for what a wrapper passes on.
 
 That price proved to be wrong answers. The files `W20` to `W23` in [bugs](bugs) tell what the list has taken back since, and why loaded code is now watched.

@@ -69,7 +69,7 @@ With the first, the three replaced hosts of a job resume by themselves behind it
 
 ## Figures
 
-[The manual](../docs/recovery-figures.md#hosts-that-join) has the gaps. Before, there was no figure: a new name was refused, and more hosts took a relaunch.
+[The manual](what-each-fault-cost.md#hosts-that-join) has the gaps. Before, there was no figure: a new name was refused, and more hosts took a relaunch.
 A joiner at 100 Mbit/s takes 12 to 15 s for 95 MiB, where the link alone needs 8, and replies go on meanwhile. The gap for a lost host is the usual wait for a silent one, with a restart.
 All of that is from one machine with a load of over 100. Nothing was run on separate machines, or above `ising-10m`.
 

@@ -36,5 +36,5 @@ That is not traced. The other changes between the two commits include the leader
 
 ## The sick hosts
 
-[The manual](../docs/recovery-figures.md#a-fault-each-minute) has the table. An earlier run, at `b58eaf1` and with other faults, had a median of 4.4 s and a slowest answer of 34 s.
+[The manual](what-each-fault-cost.md#a-fault-each-minute) has the table. An earlier run, at `b58eaf1` and with other faults, had a median of 4.4 s and a slowest answer of 34 s.
 Just after the drain, the log said that the drained host was catching up. A drained agent's last report no longer asks to leave, so `with_helpers` may take it for one that is back. The simulation did not show that on 4 to 32 machines, but [later did](bugs/H15-a-drained-host-was-catching-up.md).

@@ -18,7 +18,7 @@ If the connection breaks while the reader lives, the reader gets its ranks back,
 **One trap.** An agent drops a request that it has just answered, since a question of an earlier attempt can bring it twice. But an answer can now be lost with its connection, and the same request must then be taken again.
 So the heir of rank 0 forgets its last answer with each attempt.
 
-**Results.** The job above now gives 2.5 answers a second after 23 s. [The manual](../docs/recovery-figures.md#slow-hosts) has the other faults.
+**Results.** The job above now gives 2.5 answers a second after 23 s. [The manual](what-each-fault-cost.md#slow-hosts) has the other faults.
 
 In 24 seeded runs on 3 to 7 hosts, the first host's ranks were killed until it was left out, and then came seven faults each: kills, pauses and drains of rank 0's heir, pauses of the reader, cuts and resets between the two,
 and lost pairs. Jobs with a gradient got points and new builds, and those without got steps. All 1,120 lines were those of an undisturbed run, and 712 of them came while the reader ran no rank.

@@ -58,7 +58,7 @@ That holds only for a propagator, which reads all old ranks before any cut. Anot
 
 ## Figures
 
-[The manual](../docs/growing.md#what-it-costs) has today's.
+[The last section](#what-it-costs) has those of the final design.
 
 | design | `ising-91m`, eight times the ranks | twice the ranks |
 | --- | --: | --: |
@@ -76,3 +76,21 @@ An heir's time went to fresh pages (23%), to look-ups (22%) and to filing zeros 
 - Only the first ranks read, so a resize takes little less time on eight times the ranks than on twice as many. The others would have to read from another host's agent.
 - The old ranks' files go to the hosts of the first ranks. With the same number of ranks on each host, they are there already.
 - Classes of old stages were sized for the old P, and the homes keep their bits.
+
+## What it costs
+
+Each job was stopped about halfway through its build, on one host of 32 AMD EPYC cores. The resize is timed from its launch until the build goes on, against the launch that was stopped.
+Its processor time includes that of ranks which wait. Memory and a gradient's time are against a new job at the new P.
+
+| job | P | runs | wall time | processor time | peak memory | a gradient |
+| --- | --- | --: | --: | --: | --: | --: |
+| `ising-10m` | 2 to 16 | 3 | 0.22 to 0.24 | 0.78 to 0.82 | 1.00 | 0.99 to 1.13 |
+| `lattice-large` | 8 to 16 | 3 | 0.23 to 0.25 | 0.30 to 0.32 | 0.99 to 1.01 | 0.93 to 0.99 |
+| `lattice-large` | 2 to 16 | 3 | 0.13 to 0.14 | 0.62 to 0.66 | 0.99 to 1.00 | 1.01 to 1.08 |
+| `ising-91m` | 12 to 24 | 1 | 0.32 | 0.51 | 1.00 | 1.02 |
+| `ising-91m` | 3 to 24 | 1 | 0.29 | 1.18 | 1.02 | 0.96 |
+| `ising-91m` with no gradient, stopped early | 8 to 16 | 2 | 0.12 to 0.14 | 0.12 to 0.14 | 1.00 | |
+
+```sh
+benchmarks/resizing.py target/release/hashferry job.json 2 16 5.5   # stops the job after 5.5 s
+```

@@ -96,7 +96,7 @@ Both builds had debug checks. Each case ran once, the old build for 70 s. "Out" 
 | disk frozen in a build | not run | never in 45 s | not run | 17 |
 
 The new build's gaps are several seconds too long in places, since the fault tests shared its cores: run again without them, "2 s of 2.5" gave 3.2 s, and "link off for 3 s of 4" 6.1. A stuttering host's gaps were short before too, but left a tenth of the answers.
-The last row's "before" is the new rule without a rank's own calls. [The manual](../docs/recovery-figures.md#sick-hosts) has a later table with three runs of each, in which the old build's gaps were 4.7 s for a dead host, 61 for a broken link,
+The last row's "before" is the new rule without a rank's own calls. [The manual](what-each-fault-cost.md#sick-hosts) has a later table with three runs of each, in which the old build's gaps were 4.7 s for a dead host, 61 for a broken link,
 57 for a flapping host, 37 for a flapping link, 23 for a hung disk, and over 70 for that with a killed rank.
 
 ## Healthy hosts

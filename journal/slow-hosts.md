@@ -73,7 +73,7 @@ Three things that the model lacked each kept the slow host in the way:
 
 ## Results
 
-[The figures](../docs/recovery-figures.md#slow-hosts) are in the manual. The jobs had cores of their own, on a machine whose other cores had a load of 100 to 450. Old and new were run in turn, but the old only once.
+[The figures](what-each-fault-cost.md#slow-hosts) are in the manual. The jobs had cores of their own, on a machine whose other cores had a load of 100 to 450. Old and new were run in turn, but the old only once.
 An earlier build with 12 busy programs, not 27, gave 3.9 times the CPU time and resumed after 31 s.
 
 | further case | result |

@@ -7,7 +7,7 @@ That is true of fanotify. A seccomp filter with `ptrace` needs no root.
 ## The design
 
 `hashferry watch` starts a tracer beside itself, sets the filter, and becomes the solver. `run` starts its ranks so, and under `mpirun` the user does. The tracer stops a rank at each call that takes a path, looks at the file,
-and appends a record to a file in memory before the call goes on. It decides nothing. The agent merges its ranks' logs by time, at each cut and every 100 ms, and applies [the rules](../docs/command-line.md#a-folder-belongs-to-one-job).
+and appends a record to a file in memory before the call goes on. It decides nothing. The agent merges its ranks' logs by time, at each cut and every 100 ms, and applies [the rules](../docs/inputs.md).
 
 | choice | why |
 | --- | --- |
