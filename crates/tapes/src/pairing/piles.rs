@@ -136,3 +136,121 @@ impl Piles {
         Ok(Ok(nexts.chunks(STAGE_GATES).map(|runs| runs[STAGE_GATES - 1] as usize).collect()))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use hashferry_circuit::CircuitWriter;
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+    use proptest::sample::Index;
+    use proptest::test_runner::RngSeed;
+
+    use super::super::cut::first_gates;
+    use super::*;
+
+    /// The keys of a pair's first and second term, its gate and its tag.
+    type KeyedPair = (Vec<u64>, Vec<u64>, usize, u16);
+
+    #[derive(Debug)]
+    struct Stage {
+        words: usize,
+        has_tags: bool,
+        shifts: Vec<Vec<u64>>,
+        pairs: BTreeSet<KeyedPair>,
+    }
+
+    /// Keys have few bits, so that pairs share terms.
+    fn stages() -> impl Strategy<Value = Stage> {
+        let pairs = vec((any::<Index>(), any::<u16>(), any::<u16>()), 1..40);
+        (1..=3usize, any::<bool>(), vec(1..64u16, 1..=STAGE_GATES), pairs).prop_map(
+            |(words, has_tags, shifts, drawn)| {
+                let key =
+                    |bits: u16| Vec::from_iter((0..words).map(|word| (u64::from(bits % 64) >> word) << (29 * word)));
+                let (mut pairs, mut ends) = (BTreeSet::new(), BTreeSet::new());
+                for (gate, first, tag) in
+                    drawn.into_iter().map(|(gate, bits, tag)| (gate.index(shifts.len()), bits, tag))
+                {
+                    let (from, to) = (key(first), key(first ^ shifts[gate]));
+                    if ends.insert((from.clone().min(to.clone()), gate)) {
+                        pairs.insert((from, to, gate, if has_tags { tag } else { 0 }));
+                    }
+                }
+                Stage { words, has_tags, shifts: shifts.into_iter().map(key).collect(), pairs }
+            },
+        )
+    }
+
+    impl Stage {
+        fn visits(&self) -> Vec<Vec<u8>> {
+            let keys = BTreeSet::from_iter(self.pairs.iter().flat_map(|(from, to, ..)| [from, to]));
+            let visit = |key: &Vec<u64>| {
+                let mut own = Vec::from_iter(self.pairs.iter().filter(|pair| pair.0 == *key));
+                own.sort_by_key(|pair| pair.2);
+                let firsts = own.iter().fold(0u64, |mask, pair| mask | 1 << pair.2);
+                let tags = Vec::from_iter(own.iter().filter(|_| self.has_tags).map(|pair| pair.3));
+                [key.as_bytes(), [1, firsts].as_bytes(), tags.as_bytes()].concat()
+            };
+            keys.into_iter().map(visit).collect()
+        }
+
+        /// `None` if the visits decode, but are not those of whole pairs.
+        fn pairs_in(&self, visits: &[Vec<u8>]) -> Result<Option<BTreeSet<KeyedPair>>> {
+            let (budget, gates, mut writer) =
+                (Budget::unlimited(), self.shifts.len(), CircuitWriter::new(self.words, 0));
+            self.shifts.iter().for_each(|shift| writer.bare_gate(shift).unwrap());
+            let (window, mut piles) = (Window::load(&writer.finish(), 0..gates)?, Piles::new(&budget, self.words));
+            visits.iter().try_for_each(|visit| piles.take(visit, first_gates(gates), self.has_tags))?;
+            let table = Table::from_keys(&budget, self.words, Buffer::collect(&budget, piles.keys.iter().copied())?);
+            let keyed = |&Pair { from, to, gate }: &Pair| {
+                let (tag, gate) = (gate as usize / STAGE_GATES, gate as usize % STAGE_GATES);
+                (table.key(from).to_vec(), table.key(to).to_vec(), gate, tag as u16)
+            };
+            Ok(piles.find_pairs(&window, &table)?.ok().map(|_| piles.pairs.iter().map(keyed).collect()))
+        }
+
+        fn check_any(&self, visits: &[Vec<u8>]) {
+            match self.pairs_in(visits) {
+                Err(error) => assert!(matches!(error, Error::Malformed(_)), "{error}"),
+                Ok(pairs) => {
+                    for (from, to, gate, _) in pairs.into_iter().flatten() {
+                        assert_eq!(Vec::from_iter(from.iter().zip(to).map(|(a, b)| a ^ b)), self.shifts[gate]);
+                    }
+                }
+            }
+        }
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig { cases: 1024, rng_seed: RngSeed::Fixed(1), ..Default::default() })]
+
+        #[test]
+        fn visits_give_their_pairs_and_no_other_length_decodes(stage in stages(), which: Index, length in 0..80usize) {
+            let mut visits = stage.visits();
+            prop_assert_eq!(stage.pairs_in(&visits).unwrap(), Some(stage.pairs.clone()));
+            let visit = which.get_mut(&mut visits);
+            visit.resize(length + usize::from(length == visit.len()), 0);
+            prop_assert!(matches!(stage.pairs_in(&visits), Err(Error::Malformed(_))));
+        }
+
+        #[test]
+        fn damaged_visits_give_true_pairs_or_are_refused(stage in stages(), flips in vec(any::<[Index; 2]>(), 1..4)) {
+            let mut visits = stage.visits();
+            for [which, bit] in flips {
+                let visit = which.get_mut(&mut visits);
+                let bit = bit.index(8 * visit.len());
+                visit[bit / 8] ^= 1 << (bit % 8);
+            }
+            stage.check_any(&visits);
+        }
+
+        #[test]
+        fn so_does_noise(stage in stages(), which: Index, noise in vec(any::<u8>(), 170), extra in 0..70usize) {
+            let mut visits = stage.visits();
+            let visit = which.get_mut(&mut visits);
+            *visit = noise[..if stage.has_tags { 8 * (stage.words + 2) + (2 * extra).min(128) } else { visit.len() }].to_vec();
+            stage.check_any(&visits);
+        }
+    }
+}
