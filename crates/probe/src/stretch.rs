@@ -6,6 +6,7 @@ use hashferry_circuit::Circuit;
 use hashferry_circuit::limits::{STAGE_GATES, fewer_if_wide};
 use hashferry_circuit::window::Window;
 use hashferry_core::{Direction, Error, LinearHash, Result, World, owner};
+use hashferry_packed::span::{BasisVector, highest_bit, make_blind};
 use zerocopy::{FromBytes, IntoBytes};
 
 use super::allowance::{Allowance, seat};
@@ -53,19 +54,16 @@ pub fn choose(
         Vec::from_iter(sample.chunks(words).filter(|key| key.iter().any(|&word| word != 0)).flatten().copied());
     let mut classes = Vec::from_iter(keys.chunks(words).map(hash));
     let most_alike = classes.len() * classes.len() / (2 * SPREAD * ranks as usize);
-    let (mut basis, mut count) = (Vec::<(usize, Vec<u64>)>::new(), 0);
+    let (mut basis, mut count) = (Vec::new(), 0);
     'gates: for some in windows(gates, way) {
         let window = Window::load(circuit, some)?;
         for step in 0..window.len() {
             let mut shift = vec![0; words];
             window.shift(if way == Direction::Forward { step } else { window.len() - 1 - step }).add_to(&mut shift);
-            for (pivot, row) in &basis {
-                reduce(&mut shift, *pivot, row);
-            }
-            if let Some(pivot) = bits(&shift).last() {
+            if let Some(new) = BasisVector::beyond(&basis, (shift, 0), highest_bit) {
                 let mut has_changed = false;
                 for (key, class) in keys.chunks_mut(words).zip(&mut classes) {
-                    if reduce(key, pivot, &shift) {
+                    if new.reduce(key) {
                         (*class, has_changed) = (hash(key), true);
                     }
                 }
@@ -73,30 +71,14 @@ pub fn choose(
                 if count > 0 && (is_full || (has_changed && alike_pairs(&classes) > most_alike)) {
                     break 'gates;
                 }
-                basis.push((pivot, shift));
+                basis.push(new);
             }
             count += 1;
         }
     }
     let mut columns = Vec::from_iter((0..64 * words as u64).map(|bit| hash(&[bit, 0]) as u32));
-    // No row has the pivot of an earlier one.
-    for (pivot, row) in basis.iter().rev() {
-        columns[*pivot] ^= bits(row).fold(0, |sum, bit| sum ^ columns[bit]);
-    }
+    make_blind(&mut columns, &basis);
     Ok((count, LinearHash::from_columns(columns)))
-}
-
-fn bits(key: &[u64]) -> impl Iterator<Item = usize> {
-    key.iter().enumerate().flat_map(|(word, &bits)| rows_of(word, bits))
-}
-
-/// Clears a key's pivot with a row that has it. Returns whether that changed the key.
-fn reduce(key: &mut [u64], pivot: usize, row: &[u64]) -> bool {
-    let has_pivot = key[pivot / 64] >> (pivot % 64) & 1 == 1;
-    if has_pivot {
-        key.iter_mut().zip(row).for_each(|(word, other)| *word ^= other);
-    }
-    has_pivot
 }
 
 fn alike_pairs(classes: &[u64]) -> usize {

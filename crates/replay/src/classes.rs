@@ -81,10 +81,10 @@ impl Classes {
         }));
         let draw = Draw { seed: mix(stage), origin: 1, shift: 32, width: 32 };
         maps.draw(COSET, draw, 0)?;
-        // No other row has a row's pivot, so this makes the hash 0 on all of them.
-        maps.add(COSET, basis.iter().map(|row| (row.pivot as u32, draw.of_bits(row.bits()))))?;
+        // No other vector has a vector's pivot, so this makes the hash 0 on all of them.
+        maps.add(COSET, basis.iter().map(|one| (one.pivot as u32, draw.of_bits(one.bits()))))?;
         maps.clear(COORDINATES);
-        maps.add(COORDINATES, basis.iter().map(|row| (row.pivot as u32, row.label)))?;
+        maps.add(COORDINATES, basis.iter().map(|one| (one.pivot as u32, one.label)))?;
 
         let (mut sets, mut moves) = ([0; STAGE_GATES], [0; STAGE_GATES]);
         let sizes = links.into_iter().enumerate().map(|(gate, links)| link(&mut sets, gate, links));

@@ -369,29 +369,7 @@ impl<V: Value> KernelPairing<V> {
 }
 
 impl<V: Value + Send + Sync> Part for KernelPairing<V> {
-    fn save<'a>(&'a self, name: &str, save: &mut Save<'a>) {
-        Self::save(self, name, save);
-    }
-
-    fn restore(&mut self, name: &str, _: &mut Saved<'_>) -> Result<()> {
-        Err(super::needs_world(name))
-    }
-
-    fn resumes_together(&self) -> bool {
-        true
-    }
-
-    fn resume(&mut self, name: &str, world: &mut World) -> Result<()> {
-        Self::restore(self, name, world)
-    }
-
-    fn inherit(&mut self, name: &str, world: &mut World) -> Result<()> {
-        Self::restore(self, name, world)
-    }
-
-    fn own_layers(&self) -> Option<Vec<Range<u64>>> {
-        Some(self.head.reel.handles())
-    }
+    part_by_own_calls!();
 
     fn form(&self) -> u64 {
         (self.options.words as u64) << 1 | u64::from(self.options.has_idle_terms)

@@ -12,6 +12,35 @@
 //! | do that in steps, for a solver that only says which terms ask | `tape`, `asks` |
 //! | read the tapes of earlier releases | `earlier` |
 
+/// The methods of `Part` for a pairing, whose own `restore` takes the world and also serves after a resize.
+macro_rules! part_by_own_calls {
+    () => {
+        fn save<'a>(&'a self, name: &str, save: &mut Save<'a>) {
+            Self::save(self, name, save);
+        }
+
+        fn restore(&mut self, name: &str, _: &mut Saved<'_>) -> Result<()> {
+            Err(super::needs_world(name))
+        }
+
+        fn resumes_together(&self) -> bool {
+            true
+        }
+
+        fn resume(&mut self, name: &str, world: &mut World) -> Result<()> {
+            Self::restore(self, name, world)
+        }
+
+        fn inherit(&mut self, name: &str, world: &mut World) -> Result<()> {
+            Self::restore(self, name, world)
+        }
+
+        fn own_layers(&self) -> Option<Vec<std::ops::Range<u64>>> {
+            Some(self.head.reel.handles())
+        }
+    };
+}
+
 mod asks;
 mod bench;
 mod blocks;

@@ -374,29 +374,7 @@ impl Pairing {
 }
 
 impl Part for Pairing {
-    fn save<'a>(&'a self, name: &str, save: &mut Save<'a>) {
-        Self::save(self, name, save);
-    }
-
-    fn restore(&mut self, name: &str, _: &mut Saved<'_>) -> Result<()> {
-        Err(super::needs_world(name))
-    }
-
-    fn resumes_together(&self) -> bool {
-        true
-    }
-
-    fn resume(&mut self, name: &str, world: &mut World) -> Result<()> {
-        Self::restore(self, name, world)
-    }
-
-    fn inherit(&mut self, name: &str, world: &mut World) -> Result<()> {
-        Self::restore(self, name, world)
-    }
-
-    fn own_layers(&self) -> Option<Vec<Range<u64>>> {
-        Some(self.head.reel.handles())
-    }
+    part_by_own_calls!();
 
     fn form(&self) -> u64 {
         self.circuit.digest()
