@@ -8,7 +8,7 @@ In Python, `clear` removed keys under a live view.
 **Cause.** `drop_index` freed the slots that the headers promise until the next insertion. Three calls copied an argument that lay in their own table, and the others did not. `clear` did not look for pins.
 
 **Fix.** The route and the table share the slots of a send. A round, a tape's `record`, `send`, `insert_own` and `retain` note the addresses of their arguments. An array that holds one is copied just before its
-length changes, and the old memory stays until the call ends (`state/loans.rs`). `hf_keys_insert` follows a column that holds its output. `clear` makes the checks of `retain` before it changes anything.
+length changes, and the old memory stays until the call ends (`state/arguments.rs`). `hf_keys_insert` follows a column that holds its output. `clear` makes the checks of `retain` before it changes anything.
 
 **What was weighed.** Copying every argument that lies in declared state is simpler. But sending a table's keys is the commonest round, and it would have doubled their memory where nothing moves.
 

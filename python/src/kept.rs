@@ -5,8 +5,8 @@ use std::sync::{Arc, Mutex, TryLockError};
 use hashferry::{Declared, Error, Part, Result, World};
 use pyo3::prelude::*;
 
+use crate::borrows::locked;
 use crate::error::UsageError;
-use crate::loans::locked;
 use crate::parts::Lease;
 use crate::world::PyWorld;
 

@@ -173,8 +173,8 @@ impl PyColumn {
 impl PyColumn {
     #[getter]
     fn values<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
-        let loans = &self.table.get().world.get().loans;
-        let is_read_only = self.column.is_read_only() || loans.are_read_only() && !self.is_scratch();
+        let borrows = &self.table.get().world.get().borrows;
+        let is_read_only = self.column.is_read_only() || borrows.are_read_only() && !self.is_scratch();
         let (pin, bytes) = if is_read_only {
             let cells = self.column.try_read().map_err(raise)?;
             (cells.pin_until_collected(collect_views), ptr::from_ref(cells.as_bytes()).cast_mut())
@@ -182,9 +182,9 @@ impl PyColumn {
             let mut cells = self.column.try_write().map_err(raise)?;
             (cells.pin_until_collected(collect_views), ptr::from_mut(cells.as_mut_bytes()))
         };
-        let (dtype, loan) = (self.dtype.bind(py), loans.lend_view(&self.name));
+        let (dtype, borrow) = (self.dtype.bind(py), borrows.lend_view(&self.name));
         let shape = [&[bytes.len() / array::size_bytes(dtype, &self.row_shape)], &self.row_shape[..]].concat();
-        let view = array::lend(bytes, Box::new((self.column.clone(), pin, loan)), dtype.clone(), &shape)?;
+        let view = array::lend(bytes, Box::new((self.column.clone(), pin, borrow)), dtype.clone(), &shape)?;
         if is_read_only {
             view.call_method1("setflags", (false,))?;
         }

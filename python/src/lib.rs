@@ -2,6 +2,7 @@
 
 mod algebra;
 mod array;
+mod borrows;
 mod budget;
 mod circuit;
 mod collective;
@@ -14,7 +15,6 @@ mod join;
 mod kept;
 mod keys;
 mod layer;
-mod loans;
 mod number;
 mod parts;
 mod pickle;

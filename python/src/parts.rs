@@ -12,9 +12,9 @@ use std::sync::{Arc, Mutex};
 
 use pyo3::prelude::*;
 
+use crate::borrows::locked;
 use crate::collector::{self, OLDEST_GENERATION, despite_collecting};
 use crate::error::UsageError;
-use crate::loans::locked;
 
 #[derive(Default)]
 pub struct Parts(Mutex<List>);

@@ -37,13 +37,13 @@ impl Seat {
 }
 
 /// Takes a step's borrow back, also from a panic.
-struct Loan<'a> {
+struct SeatGuard<'a> {
     py: Python<'a>,
     world: &'a PyWorld,
     sections: usize,
 }
 
-impl Drop for Loan<'_> {
+impl Drop for SeatGuard<'_> {
     fn drop(&mut self) {
         loop {
             let mut session = self.world.awaited_session(self.py);
@@ -96,11 +96,11 @@ impl PyWorld {
         Python::attach(|py| {
             let mut session = self.awaited_session(py);
             session.seat = Some(Seat::Lent(Borrow(world.into())));
-            let loan = Loan { py, world: self, sections: session.sections };
+            let guard = SeatGuard { py, world: self, sections: session.sections };
             drop(session);
             self.parts.begin_step();
             let outcome = run(py);
-            drop(loan);
+            drop(guard);
             outcome.and_then(|result| self.end_step(py).map(|()| result)).map_err(|exception| {
                 let error = report(exception.value(py));
                 let _earlier = self.awaited_session(py).failure.replace(exception);
@@ -112,7 +112,7 @@ impl PyWorld {
     fn end_step(&self, py: Python<'_>) -> PyResult<()> {
         // The step may have caught an exception that put the rank out of step.
         self.session()?.check_ready()?;
-        self.loans.take_back(py)?;
+        self.borrows.take_back(py)?;
         self.parts.end_step(py)
     }
 }

@@ -11,9 +11,9 @@ use pyo3::types::{PyBytes, PyType};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use xxhash_rust::xxh3::xxh3_128;
 
+use crate::borrows::{StepBorrows, locked};
 use crate::compare::digest;
 use crate::error::{UsageError, ensure, in_python, raise};
-use crate::loans::{Loans, locked};
 use crate::parts::Lease;
 use crate::pickle::{VALUES, dumps, is_as_good_as_a_copy, loads};
 use crate::world::PyWorld;
@@ -136,7 +136,7 @@ pub struct PyVariable {
     _lease: Lease,
     name: String,
     is_sum: bool,
-    loans: Arc<Loans>,
+    borrows: Arc<StepBorrows>,
     lent: Mutex<Option<Lent>>,
 }
 
@@ -154,11 +154,11 @@ impl PyVariable {
         let (value, is_sum) = (Value::copy_of(copy)?, matches!(kind, Kind::Sum { .. }));
         let (part, _lease) = world
             .declare_part(initial.py(), name, |world| Variable::of_kind(world, name, value, kind).map(Arc::new))?;
-        Ok(Self { part, _lease, name: name.to_owned(), is_sum, loans: world.loans.clone(), lent: Mutex::default() })
+        Ok(Self { part, _lease, name: name.to_owned(), is_sum, borrows: world.borrows.clone(), lent: Mutex::default() })
     }
 
     fn is_read_only(&self) -> bool {
-        self.part.is_read_only() || self.loans.are_read_only()
+        self.part.is_read_only() || self.borrows.are_read_only()
     }
 
     pub fn take_back(&self, py: Python<'_>) -> PyResult<()> {
@@ -231,7 +231,7 @@ impl PyVariable {
         };
         let is_copy = is_read_only || !matches!(held, Form::Object(_));
         let unchanged = if is_copy { Some(xxh3_128(dumps(&object)?.as_bytes())) } else { None };
-        variable.loans.lend_variable(this);
+        variable.borrows.lend_variable(this);
         // Another thread of the step may have asked meanwhile.
         let mut lent = locked(&variable.lent);
         Ok(lent.get_or_insert_with(|| Lent { object: object.clone().unbind(), unchanged }).object.bind(py).clone())
@@ -244,7 +244,7 @@ impl PyVariable {
             Some(lent) => std::mem::swap(&mut lent.object, &mut object),
             none => {
                 *none = Some(Lent { object, unchanged: None });
-                this.get().loans.lend_variable(this);
+                this.get().borrows.lend_variable(this);
             }
         }
         Ok(())

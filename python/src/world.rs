@@ -10,9 +10,9 @@ use hashferry::{Alarm, Budget, Result, World};
 use pyo3::prelude::*;
 use pyo3::types::PyDict;
 
+use crate::borrows::StepBorrows;
 use crate::budget::PyBudget;
 use crate::error::{UsageError, ensure, in_python, raise, report};
-use crate::loans::Loans;
 use crate::parts::{Lease, Parts};
 use crate::seat::Seat;
 
@@ -30,7 +30,7 @@ pub struct PyWorld {
     #[pyo3(get)]
     pub is_resumed: bool,
     pub budget: Budget,
-    pub loans: Arc<Loans>,
+    pub borrows: Arc<StepBorrows>,
     pub parts: Arc<Parts>,
     pub session: Mutex<Session>,
     owner: u32,
@@ -124,7 +124,7 @@ impl PyWorld {
             size,
             is_resumed,
             budget,
-            loans: Arc::default(),
+            borrows: Arc::default(),
             parts,
             session: Mutex::new(session),
             owner,

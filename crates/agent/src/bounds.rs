@@ -61,7 +61,7 @@ pub const MAX_ROUTE_CALLERS: usize = 8;
 /// The C library keeps 20 KiB of each one's stack, which is worth it only for so many links.
 pub const LEAST_CALLS_PER_CALLER: usize = 8;
 
-/// The descriptors of an agent: each rank's socket, lifeline and two output pipes, and its own links, segments and
+/// The descriptors of an agent: each rank's socket, lifeline and two output pipes, and its own links, data files and
 /// strangers.
 pub fn open_files_needed(ranks: u32) -> u64 {
     4 * u64::from(ranks) + 256

@@ -170,7 +170,7 @@ pub unsafe extern "C" fn hf_keys_insert_own(
     enter(world, |state| {
         let keys = one(keys, "keys")?;
         let data = keys.read(data, count)?;
-        let _loan = state.world.keep_readable(&[data.as_ptr().addr()]);
+        let _readable = state.world.keep_readable(&[data.as_ptr().addr()]);
         state.exchange(|world| keys.keys.insert_own(world, data.iter().copied()))
     })
 }
@@ -191,7 +191,7 @@ pub unsafe extern "C" fn hf_keys_send(
         let (handle, slots, keys) = (out_handle(route, "route")?, out(slots, "slots")?, one_mut(keys, "keys")?);
         let (data, combine) = (keys.read(data, count)?, if combine { Combine::Equal } else { Combine::No });
         keys.keys.try_table()?;
-        let _loan = state.world.keep_readable(&[data.as_ptr().addr()]);
+        let _readable = state.world.keep_readable(&[data.as_ptr().addr()]);
         let (route, arrived) = state.exchange(|world| keys.keys.send(world, data, combine))?;
         slots.write(arrived.as_ptr());
         keys.slots.release();
@@ -208,7 +208,7 @@ pub unsafe extern "C" fn hf_keys_retain(keys: *mut hf_keys, is_kept: *const bool
     guard(|| {
         let (keys, flags) = (&one(keys, "keys")?.keys, array(is_kept, count, "is_kept")?);
         // Flags that lie in a column would lose rows while they are being read.
-        let _loan = keys.keep_readable(&[is_kept.addr()]);
+        let _readable = keys.keep_readable(&[is_kept.addr()]);
         keys.retain(flags)
     })
 }

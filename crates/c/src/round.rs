@@ -134,7 +134,7 @@ unsafe fn run_round(
 ) -> Result<()> {
     let wanted = (!route.is_null()).then(|| out_handle(route, "route")).transpose()?;
     let (given, receive) = (hf_records { ..*one(records, "records")? }, present(receive, "receive")?);
-    let _loan = state.world.keep_readable(&[given.hashes.addr(), given.data.addr(), given.marks.addr()]);
+    let _readable = state.world.keep_readable(&[given.hashes.addr(), given.data.addr(), given.marks.addr()]);
     let (type_name, records) = (optional_text(given.r#type).unwrap_or_default(), given.read()?);
     require!(!type_name.is_empty(), "an hf_records must name its `type`; see \"Porting a solver\" in CHANGELOG.md");
     let bytes = given.bytes()?.iter().map(|part| part.len() as u64).sum();

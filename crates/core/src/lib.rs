@@ -40,8 +40,8 @@ pub use printing::print_line_by_line;
 pub use round::{Arrivals, Combine, Delivery, Direction, Post, PostOptions, Records, RoundKind, Route, Summand, Value};
 pub use serving::{Letter, SharedRequests};
 pub use state::{
-    Cells, Column, Declared, Digest, Keys, Kind, Loan, LoopEnd, Outcome, Part, Replicated, Single, Source, Variable,
-    digest_of_bytes,
+    Cells, Column, Declared, Digest, KeptReadable, Keys, Kind, LoopEnd, Outcome, Part, Replicated, Single, Source,
+    Variable, digest_of_bytes,
 };
 pub use vector::prefetch;
 pub use world::World;

@@ -2,11 +2,11 @@
 
 use std::array::from_mut;
 
-use super::tables::Lanes;
+use super::tables::PerPoint;
 
 /// Adds to `sum`, and adds to `lost` exactly what that rounds away.
 #[inline(always)]
-pub fn add_compensated<const L: usize>(sum: &mut Lanes<L>, lost: &mut Lanes<L>, summand: Lanes<L>) {
+pub fn add_compensated<const L: usize>(sum: &mut PerPoint<L>, lost: &mut PerPoint<L>, summand: PerPoint<L>) {
     let (mut sums, mut losses) = (*sum, *lost);
     for lane in 0..L {
         let (old, new) = (sums[lane], sums[lane] + summand[lane]);
@@ -39,7 +39,7 @@ impl CompensatedSum {
 }
 
 /// Squares `high + low`. Plain squaring would double the error of all squarings before it.
-pub fn square_precisely<const L: usize>(high: &mut Lanes<L>, low: &mut Lanes<L>) {
+pub fn square_precisely<const L: usize>(high: &mut PerPoint<L>, low: &mut PerPoint<L>) {
     for (high, low) in high.iter_mut().zip(low) {
         let square = *high * *high;
         let rest = high.mul_add(*high, -square) + 2.0 * *high * *low;

@@ -14,11 +14,11 @@ use crate::bits::set_bits;
 pub(crate) const CHUNK: usize = 256;
 
 /// One number for each of `L` points.
-pub type Lanes<const L: usize> = [f64; L];
+pub type PerPoint<const L: usize> = [f64; L];
 
 /// Combines two sets of lanes, point by point.
 #[inline(always)]
-pub fn zip<const L: usize>(mut a: Lanes<L>, b: Lanes<L>, combine: impl Fn(f64, f64) -> f64) -> Lanes<L> {
+pub fn zip<const L: usize>(mut a: PerPoint<L>, b: PerPoint<L>, combine: impl Fn(f64, f64) -> f64) -> PerPoint<L> {
     for lane in 0..L {
         a[lane] = combine(a[lane], b[lane]);
     }
@@ -57,12 +57,12 @@ pub trait Join {
 pub struct Product<const L: usize>;
 
 impl<const L: usize> Join for Product<L> {
-    type Entry = Lanes<L>;
-    const NEUTRAL: Lanes<L> = [1.0; L];
+    type Entry = PerPoint<L>;
+    const NEUTRAL: PerPoint<L> = [1.0; L];
     const OPERATION: Operation = Operation::Multiply;
 
     #[inline(always)]
-    fn join(a: Lanes<L>, b: Lanes<L>) -> Lanes<L> {
+    fn join(a: PerPoint<L>, b: PerPoint<L>) -> PerPoint<L> {
         zip(a, b, |a, b| a * b)
     }
 }
@@ -294,7 +294,7 @@ fn sieve(masks: &[u64], places: &mut [u8; CHUNK], sieved: &mut [u64; CHUNK]) -> 
 /// Every version takes a chunk's masks that are not 0 four at a time, and works out the sum of each subset of their numbers.
 /// A gate then takes one addition for all four.
 #[inline(always)]
-pub fn sum_by_gate<const L: usize>(masks: &[u64], numbers: &[Lanes<L>], sums: &mut [Lanes<L>; 64]) {
+pub fn sum_by_gate<const L: usize>(masks: &[u64], numbers: &[PerPoint<L>], sums: &mut [PerPoint<L>; 64]) {
     #[cfg(target_arch = "x86_64")]
     if L == 1 && super::avx512::sum_by_gate(masks, numbers.as_flattened(), sums.as_flattened_mut()) {
         return;
@@ -307,7 +307,7 @@ pub fn sum_by_gate<const L: usize>(masks: &[u64], numbers: &[Lanes<L>], sums: &m
 }
 
 #[multiversion(targets("x86_64+avx512f+bmi1+bmi2+popcnt", "x86_64+avx2+bmi1+bmi2+popcnt"))]
-fn sum_portably<const L: usize>(masks: &[u64], numbers: &[Lanes<L>], sums: &mut [Lanes<L>; 64]) {
+fn sum_portably<const L: usize>(masks: &[u64], numbers: &[PerPoint<L>], sums: &mut [PerPoint<L>; 64]) {
     let (mut places, mut sieved, mut subset_sums) = ([0; CHUNK], [0; CHUNK], [[0.0; L]; 16]);
     sums.fill([0.0; L]);
     for (masks, numbers) in masks.chunks(CHUNK).zip(numbers.chunks(CHUNK)) {

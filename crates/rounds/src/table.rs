@@ -38,7 +38,7 @@ struct Index {
 
 /// Where to look for a key, and the fingerprint to look for.
 #[derive(Clone, Copy, Default)]
-struct Probe {
+struct Lookup {
     line: u32,
     fingerprint: u32,
 }
@@ -125,14 +125,14 @@ impl Table {
             if most > index.capacity() {
                 index.reserve(&self.keys, most.max(Self::MAX_KEYS.min(len * 3 / 2)))?;
             }
-            let probes = index.probes(batch);
-            index.prefetch_keys(&self.keys, &probes[..batch.len() / self.words]);
-            for (key, probe) in batch.chunks_exact(self.words).zip(probes) {
-                let mut slot = index.search(&self.keys, key, probe);
+            let lookups = index.lookups(batch);
+            index.prefetch_keys(&self.keys, &lookups[..batch.len() / self.words]);
+            for (key, lookup) in batch.chunks_exact(self.words).zip(lookups) {
+                let mut slot = index.search(&self.keys, key, lookup);
                 if slot == Self::ABSENT {
                     self.keys.extend_from_slice(key)?;
                     (slot, len) = (len as u32, len + 1);
-                    index.add(probe, slot);
+                    index.add(lookup, slot);
                 }
                 slots.push(slot)?;
             }
@@ -152,10 +152,10 @@ impl Table {
         require!(keys.len() == slots.len() * self.words, "{} words are not {} keys", keys.len(), slots.len());
         let index = self.shared_index()?;
         for (batch, slots) in keys.chunks(BATCH * self.words).zip(slots.chunks_mut(BATCH)) {
-            let probes = &index.probes(batch)[..slots.len()];
-            index.prefetch_keys(&self.keys, probes);
-            for ((key, &probe), slot) in batch.chunks_exact(self.words).zip(probes).zip(slots) {
-                *slot = index.search(&self.keys, key, probe);
+            let lookups = &index.lookups(batch)[..slots.len()];
+            index.prefetch_keys(&self.keys, lookups);
+            for ((key, &lookup), slot) in batch.chunks_exact(self.words).zip(lookups).zip(slots) {
+                *slot = index.search(&self.keys, key, lookup);
             }
         }
         Ok(())
@@ -219,13 +219,13 @@ impl Index {
         self.lines.set_len(count.div_ceil(KEYS_PER_LINE))?;
         self.slot_mask = u32::MAX >> (self.capacity() as u32).leading_zeros();
         for (first, batch) in (0usize..).step_by(BATCH).zip(keys.chunks(BATCH * self.words)) {
-            let probes = self.probes(batch);
-            for ((slot, key), probe) in (first..).zip(batch.chunks_exact(self.words)).zip(probes) {
-                if self.may_repeat && self.search(keys, key, probe) != Table::ABSENT {
+            let lookups = self.lookups(batch);
+            for ((slot, key), lookup) in (first..).zip(batch.chunks_exact(self.words)).zip(lookups) {
+                if self.may_repeat && self.search(keys, key, lookup) != Table::ABSENT {
                     self.lines.release();
                     return Err(Error::Usage(format!("the key in slot {slot} is in the table twice")));
                 }
-                self.add(probe, slot as u32);
+                self.add(lookup, slot as u32);
             }
         }
         self.may_repeat = false;
@@ -234,7 +234,7 @@ impl Index {
 
     /// Hashes a key, and starts to fetch its line. The hash has nothing in common with any owner hash.
     #[inline(always)]
-    fn probe(&self, key: &[u64]) -> Probe {
+    fn lookup(&self, key: &[u64]) -> Lookup {
         const SEED: u64 = 0x2D35_8DCC_AA6C_78A5;
         let fold = |state: u64, word: u64| {
             let product = u128::from(state ^ word) * 0xD6E8_FEB8_6659_FD93;
@@ -243,24 +243,24 @@ impl Index {
         let (hash, lines) = (fold(key.iter().copied().fold(SEED, fold), 0), &self.lines[..]);
         let line = (((hash >> 32) * lines.len() as u64) >> 32) as u32;
         prefetch(lines, line as usize);
-        Probe { line, fingerprint: hash as u32 & !self.slot_mask }
+        Lookup { line, fingerprint: hash as u32 & !self.slot_mask }
     }
 
     #[inline]
-    fn probes(&self, batch: &[u64]) -> [Probe; BATCH] {
-        let mut probes = [Probe::default(); BATCH];
+    fn lookups(&self, batch: &[u64]) -> [Lookup; BATCH] {
+        let mut lookups = [Lookup::default(); BATCH];
         if self.words == 1 {
-            probes.iter_mut().zip(batch).for_each(|(probe, &key)| *probe = self.probe(&[key]));
+            lookups.iter_mut().zip(batch).for_each(|(lookup, &key)| *lookup = self.lookup(&[key]));
         } else {
-            probes.iter_mut().zip(batch.chunks_exact(self.words)).for_each(|(probe, key)| *probe = self.probe(key));
+            lookups.iter_mut().zip(batch.chunks_exact(self.words)).for_each(|(lookup, key)| *lookup = self.lookup(key));
         }
-        probes
+        lookups
     }
 
-    fn prefetch_keys(&self, keys: &[u64], probes: &[Probe]) {
-        for &probe in probes {
-            let line = &self.lines[probe.line as usize];
-            let matches = self.matches(line, probe);
+    fn prefetch_keys(&self, keys: &[u64], lookups: &[Lookup]) {
+        for &lookup in lookups {
+            let line = &self.lines[lookup.line as usize];
+            let matches = self.matches(line, lookup);
             let slot = if matches == 0 { 0 } else { self.slot_at(line, matches) };
             prefetch(keys, slot as usize * self.words);
             // Unless keys divide a cache line evenly, a key may end in the next line.
@@ -271,8 +271,8 @@ impl Index {
     }
 
     #[inline]
-    fn matches(&self, line: &Line, probe: Probe) -> u32 {
-        matching(line, !self.slot_mask, probe.fingerprint) & !matching(line, u32::MAX, 0)
+    fn matches(&self, line: &Line, lookup: Lookup) -> u32 {
+        matching(line, !self.slot_mask, lookup.fingerprint) & !matching(line, u32::MAX, 0)
     }
 
     #[inline]
@@ -281,11 +281,11 @@ impl Index {
     }
 
     #[inline]
-    fn search(&self, keys: &[u64], key: &[u64], probe: Probe) -> u32 {
-        let mut at = probe.line as usize;
+    fn search(&self, keys: &[u64], key: &[u64], lookup: Lookup) -> u32 {
+        let mut at = lookup.line as usize;
         loop {
             let line = &self.lines[at];
-            let mut matches = self.matches(line, probe);
+            let mut matches = self.matches(line, lookup);
             while matches != 0 {
                 let slot = self.slot_at(line, matches);
                 if keys[slot as usize * self.words..][..self.words].iter().zip(key).all(|(a, b)| a == b) {
@@ -301,13 +301,13 @@ impl Index {
     }
 
     #[inline]
-    fn add(&mut self, probe: Probe, slot: u32) {
-        let mut at = probe.line as usize;
+    fn add(&mut self, lookup: Lookup, slot: u32) {
+        let mut at = lookup.line as usize;
         while self.lines[at][15] != 0 {
             at = self.line_after(at);
         }
         let line = &mut self.lines[at];
-        line[matching(line, u32::MAX, 0).trailing_zeros() as usize] = probe.fingerprint | (slot + 1);
+        line[matching(line, u32::MAX, 0).trailing_zeros() as usize] = lookup.fingerprint | (slot + 1);
     }
 
     #[inline]

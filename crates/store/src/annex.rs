@@ -6,12 +6,12 @@ use std::time::Duration;
 
 use hashferry_control::{Cut, Edit};
 
+use super::data_file::{Extent, read_all};
 use super::disk::Folder;
 use super::history::{History, Moment};
 use super::live::Store;
 use super::record::Commit;
 use super::save::number_beside;
-use super::segment::{Extent, read_all};
 
 /// No stream of the library begins with a zero byte.
 pub const ANNEX: &str = "\0annex";
@@ -43,7 +43,7 @@ impl Annex {
 
     /// The Unix time at which its files were last written.
     pub fn written_at(&self) -> Option<Duration> {
-        self.extents.iter().filter_map(|extent| extent.segment.file.times().ok()).map(|times| times.modified).max()
+        self.extents.iter().filter_map(|extent| extent.data_file.file.times().ok()).map(|times| times.modified).max()
     }
 
     pub fn read(&self) -> io::Result<Vec<u8>> {

@@ -7,9 +7,9 @@ use std::collections::BTreeSet;
 use std::io;
 
 use crate::bounds::{EARLY_FLUSH_BYTES, MAX_VERIFIERS};
+use crate::data_file::{self, DataFileId, Extent};
 use crate::live::{State, Store};
 use crate::record::Commit;
-use crate::segment::{self, Extent, SegmentId};
 use crate::shares::in_shares;
 
 /// What a store knows of the bytes that it has not written itself.
@@ -18,14 +18,14 @@ pub(super) enum Trust {
     #[default]
     Checked,
     /// It is being filled, and what lies in these files has not been read.
-    Lent(BTreeSet<SegmentId>),
+    Lent(BTreeSet<DataFileId>),
     /// It is sealed, and these are yet to be read. They are taken out while that goes on.
     Unchecked(Vec<Extent>),
     Broken,
 }
 
 impl State {
-    pub fn take_on_trust(&mut self, files: impl Iterator<Item = SegmentId>) {
+    pub fn take_on_trust(&mut self, files: impl Iterator<Item = DataFileId>) {
         let mut all = if let Trust::Lent(known) = std::mem::take(&mut self.trust) { known } else { BTreeSet::new() };
         all.extend(files);
         self.trust = Trust::Lent(all);
@@ -37,7 +37,7 @@ impl State {
         let streams =
             self.parts.values().flat_map(|part| part.fallback.iter().map(|it| &it.streams).chain([&part.base]));
         let mut seen = BTreeSet::new();
-        let is_due = |it: &&Extent| files.contains(&it.segment.id) && seen.insert((it.segment.id, it.block.offset));
+        let is_due = |it: &&Extent| files.contains(&it.data_file.id) && seen.insert((it.data_file.id, it.block.offset));
         let extents: Vec<_> = streams.flat_map(|streams| streams.values().flatten()).filter(is_due).cloned().collect();
         self.trust = if extents.is_empty() { Trust::Checked } else { Trust::Unchecked(extents) };
     }
@@ -58,7 +58,7 @@ impl Store {
             let mut buffer = Vec::new();
             extents.iter().try_for_each(|extent| extent.read(&mut buffer).and_then(|_| self.note_progress()))
         };
-        match segment::length(&extents) < EARLY_FLUSH_BYTES {
+        match data_file::length(&extents) < EARLY_FLUSH_BYTES {
             true => check(&extents)?,
             false => in_shares(&extents, MAX_VERIFIERS, check).into_iter().collect::<io::Result<()>>()?,
         }

@@ -6,17 +6,17 @@ use std::sync::Arc;
 use hashferry_control::{Caching, Cut, Edit};
 
 use crate::bounds::{ALIGNED_EDIT_BYTES, BLOCK_BYTES};
-use crate::lanes::Lane;
+use crate::data_file::Extent;
 use crate::live::Store;
 use crate::parcel::{Kind, Parcel, without_point};
-use crate::segment::Extent;
+use crate::tiers::Tier;
 
 impl Extent {
     /// Writes as much of `bytes` as the reserved block has room for, and returns the rest.
     pub(super) fn fill<'a>(&mut self, bytes: &'a [u8]) -> io::Result<&'a [u8]> {
         let block = &mut self.block;
         let (piece, rest) = bytes.split_at(bytes.len().min((block.bytes - block.used.end) as usize));
-        self.segment.write_at(piece, block.offset + u64::from(block.used.end))?;
+        self.data_file.write_at(piece, block.offset + u64::from(block.used.end))?;
         let mut checksum = crc32fast::Hasher::new_with_initial(block.checksum);
         checksum.update(piece);
         block.checksum = checksum.finalize();
@@ -30,7 +30,7 @@ pub struct CutWriter {
     store: Arc<Store>,
     parcel: Parcel,
     /// By edit.
-    lanes: Vec<Lane>,
+    tiers: Vec<Tier>,
     /// The edit under way, and how many of its bytes have room.
     edit: usize,
     reserved_bytes: u64,
@@ -56,14 +56,14 @@ impl CutWriter {
 
     pub(crate) fn of_kind(kind: Kind, store: Arc<Store>, rank: u32, cut: Cut) -> Self {
         let missing_bytes = cut.edits.iter().fold(0, |sum: u64, edit| sum.saturating_add(edit.append_bytes));
-        let lanes = match kind {
-            Kind::Deposit(caching) => cut.edits.iter().map(|edit| store.lane_of_deposit(rank, edit, caching)).collect(),
-            _ => store.lanes_of(rank, &cut, missing_bytes),
+        let tiers = match kind {
+            Kind::Deposit(caching) => cut.edits.iter().map(|edit| store.tier_of_deposit(rank, edit, caching)).collect(),
+            _ => store.tiers_of(rank, &cut, missing_bytes),
         };
         Self {
             store,
             parcel: Parcel { kind, rank, cut, appended: Vec::new() },
-            lanes,
+            tiers,
             edit: 0,
             reserved_bytes: 0,
             missing_bytes,
@@ -103,7 +103,7 @@ impl CutWriter {
         let edit = &self.parcel.cut.edits[self.edit];
         let bytes = (edit.append_bytes - self.reserved_bytes).min(BLOCK_BYTES as u64);
         let alignment = if edit.append_bytes >= ALIGNED_EDIT_BYTES { BLOCK_BYTES as u64 } else { 1 };
-        self.parcel.appended.push(self.store.reserve(self.lanes[self.edit], bytes as u32, alignment)?);
+        self.parcel.appended.push(self.store.reserve(self.tiers[self.edit], bytes as u32, alignment)?);
         self.reserved_bytes += bytes;
         if !matches!(self.parcel.kind, Kind::Deposit(_)) {
             self.store.note_block_of(self.parcel.cut.safe_point);

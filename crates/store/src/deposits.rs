@@ -8,9 +8,9 @@ use std::ops::Range;
 
 use hashferry_control::Edit;
 
+use crate::data_file::{self, Extent};
 use crate::live::{Part, State, Store, misuse};
 use crate::parcel::Parcel;
-use crate::segment::{self, Extent};
 
 /// What deposits have made of a stream: its first bytes as of the last cut, and then others.
 pub struct Deposited {
@@ -29,7 +29,7 @@ impl Deposited {
         self.kept_bytes = self.kept_bytes.min(keep.end);
         self.tail_bytes = keep.end - self.kept_bytes;
         if self.tail_bytes < old_tail_bytes {
-            self.tail = segment::slice(&self.tail, 0..self.tail_bytes);
+            self.tail = data_file::slice(&self.tail, 0..self.tail_bytes);
         }
         Ok(old_tail_bytes - self.tail_bytes)
     }
@@ -45,7 +45,7 @@ impl Part {
     fn locate_after(&self, cuts: usize, stream: &str, mut range: Range<u64>) -> Vec<Extent> {
         let edits_it = |parcel: &Parcel| parcel.cut.edits.iter().any(|edit| edit.stream == stream);
         let Some(last) = self.pending.range(..cuts).rposition(edits_it).filter(|_| !range.is_empty()) else {
-            return segment::slice(self.base.get(stream).map_or(&[], Vec::as_slice), range);
+            return data_file::slice(self.base.get(stream).map_or(&[], Vec::as_slice), range);
         };
         let (parcel, mut extents, mut offset) = (&self.pending[last], Vec::new(), 0);
         for edit in &parcel.cut.edits {
@@ -53,7 +53,7 @@ impl Part {
                 let (first, (kept, rest)) = (edit.keep.start, split(&range, edit.keep.end - edit.keep.start));
                 let (new, rest) = split(&rest, edit.append_bytes);
                 extents.extend(self.locate_after(last, stream, first + kept.start..first + kept.end));
-                extents.extend(segment::slice(&parcel.appended, offset + new.start..offset + new.end));
+                extents.extend(data_file::slice(&parcel.appended, offset + new.start..offset + new.end));
                 range = rest;
             }
             offset += edit.append_bytes;
@@ -95,11 +95,11 @@ impl State {
             self.live_bytes -= deposited.tail_bytes;
             self.note_dead(deposited.shorten(parcel.rank, edit)?);
             (edit.keep, edit.append_bytes) = (0..deposited.kept_bytes, deposited.tail_bytes + edit.append_bytes);
-            deposited.tail.iter().for_each(|extent| extent.segment.note_cut());
-            parcel.appended.extend(segment::slice(&brought, copied_bytes..start).into_iter().chain(deposited.tail));
+            deposited.tail.iter().for_each(|extent| extent.data_file.note_cut());
+            parcel.appended.extend(data_file::slice(&brought, copied_bytes..start).into_iter().chain(deposited.tail));
             copied_bytes = start;
         }
-        parcel.appended.extend(segment::slice(&brought, copied_bytes..offset));
+        parcel.appended.extend(data_file::slice(&brought, copied_bytes..offset));
         Ok(())
     }
 }
@@ -112,7 +112,7 @@ impl Store {
         let deposited = part.deposited.get(stream);
         let (cut, tail) = split(&range, deposited.map_or(u64::MAX, |deposited| deposited.kept_bytes));
         let mut extents = part.locate_after(part.pending.len(), stream, cut);
-        extents.extend(deposited.into_iter().flat_map(|deposited| segment::slice(&deposited.tail, tail.clone())));
-        (Some(segment::length(&extents)) == range.end.checked_sub(range.start)).then_some(extents)
+        extents.extend(deposited.into_iter().flat_map(|deposited| data_file::slice(&deposited.tail, tail.clone())));
+        (Some(data_file::length(&extents)) == range.end.checked_sub(range.start)).then_some(extents)
     }
 }

@@ -7,10 +7,10 @@ use std::io;
 
 use hashferry_control::{Cut, Edit};
 
+use crate::data_file::{self, Extent, Streams};
 use crate::live::{Part, Store, misuse};
 use crate::parcel::{Kind, Parcel};
 use crate::record::Commit;
-use crate::segment::{self, Extent, Streams};
 
 /// What a rank keeps while its base is at a local save.
 pub(super) struct Fallback {
@@ -37,7 +37,7 @@ pub(super) fn difference(old: &Streams, new: &Streams) -> (Vec<Edit>, Vec<Extent
     let mut edits: Vec<_> = old.keys().filter(|stream| !new.contains_key(*stream)).map(empty).collect();
     let mut appended = Vec::new();
     for (stream, extents) in new {
-        let place = |extent: &Extent, byte| (extent.segment.id, extent.block.offset, byte);
+        let place = |extent: &Extent, byte| (extent.data_file.id, extent.block.offset, byte);
         // For each old extent, its end in its block and its start in the stream.
         let (mut known, mut length) = (BTreeMap::new(), 0);
         for extent in old.get(stream).into_iter().flatten() {
@@ -73,8 +73,8 @@ impl Part {
     /// Returns the bytes that the save drops.
     fn settle_save(&mut self, Parcel { cut, appended, .. }: Parcel) -> u64 {
         let committed = self.fallback.take().map_or_else(|| self.base.clone(), |fallback| fallback.streams);
-        let (old_lengths, edits) = (segment::lengths(&self.base), cut.edits.clone());
-        segment::apply(&mut self.base, cut, appended);
+        let (old_lengths, edits) = (data_file::lengths(&self.base), cut.edits.clone());
+        data_file::apply(&mut self.base, cut, appended);
         let (fallback, mut all_dropped) = (self.fallback.insert(Fallback::new(committed, &self.base)), 0);
         for edits in edits.chunk_by(|a, b| a.stream == b.stream) {
             let (stream, kept) = (&edits[0].stream, edits.iter().map(|edit| edit.keep.end - edit.keep.start).sum());
@@ -113,7 +113,7 @@ impl Store {
         }
         let after = |place: usize| {
             let (mut streams, cuts) = (part.base.clone(), part.pending.range(..=place).cloned());
-            cuts.for_each(|parcel| segment::apply(&mut streams, parcel.cut, parcel.appended));
+            cuts.for_each(|parcel| data_file::apply(&mut streams, parcel.cut, parcel.appended));
             streams
         };
         with(Kind::Cut, difference(copied.map(after).as_ref().unwrap_or(part.committed()), &after(earlier)))

@@ -9,11 +9,11 @@ use std::sync::Arc;
 
 use hashferry_control::wire;
 
+use crate::data_file::{self, Extent, Streams};
 use crate::fallback::difference;
 use crate::inventory::Inventory;
 use crate::live::{State, Store, misuse};
 use crate::parcel::{Kind, Parcel, without_point};
-use crate::segment::{self, Extent, Streams};
 use crate::stock::{BlockName, Request, Stock};
 
 /// The streams that the cut starts from, as the parts that they use of stocked blocks.
@@ -37,7 +37,7 @@ impl State {
         let ready: Vec<_> = self.differences.extract_if(.., |it| origin.contains_key(&it.committed_rank)).collect();
         for Difference { committed_rank, stocked, parcel } in ready {
             let mut streams = followed_by(origin[&committed_rank].clone(), stocked);
-            segment::apply(&mut streams, parcel.cut, parcel.appended);
+            data_file::apply(&mut streams, parcel.cut, parcel.appended);
             origin.insert(parcel.rank, streams);
         }
     }
@@ -85,13 +85,13 @@ impl Inventory {
 impl Store {
     /// Call it before any block is written.
     pub(super) fn take_in(&self, stock: &Stock) {
-        let (segments, stocked) = stock.hand_over(self.epoch);
+        let (data_files, stocked) = stock.hand_over(self.epoch);
         let state = &mut *self.state();
-        state.has_unsynced_names |= !segments.is_empty();
+        state.has_unsynced_names |= !data_files.is_empty();
         // Until a rank proves to use them.
-        state.dead_bytes += segments.iter().map(|segment| segment.bytes()).sum::<u64>();
-        state.take_on_trust(segments.iter().map(|segment| segment.id));
-        state.segments.extend(segments.into_iter().map(|segment| (segment.id, segment)));
+        state.dead_bytes += data_files.iter().map(|data_file| data_file.bytes()).sum::<u64>();
+        state.take_on_trust(data_files.iter().map(|data_file| data_file.id));
+        state.data_files.extend(data_files.into_iter().map(|data_file| (data_file.id, data_file)));
         state.stocked = stocked;
     }
 
@@ -110,7 +110,7 @@ impl Store {
             match committed_rank {
                 Some(committed_rank) => state.differences.push(Difference { committed_rank, stocked, parcel }),
                 None => {
-                    segment::apply(&mut stocked, parcel.cut, parcel.appended);
+                    data_file::apply(&mut stocked, parcel.cut, parcel.appended);
                     state.origin.insert(parcel.rank, stocked);
                 }
             }
@@ -126,13 +126,13 @@ impl Store {
                 let mut extent = state.stocked.get(&source)?.blocks.get(&name)?.clone();
                 let block = &mut extent.block;
                 block.used = Some(used).filter(|used| used.start < used.end && used.end <= block.bytes)?;
-                extent.segment.file.shrinkage.note_write(block.offset + u64::from(block.bytes));
+                extent.data_file.file.shrinkage.note_write(block.offset + u64::from(block.bytes));
                 Some(extent)
             };
             let extents: Vec<_> = pieces.into_iter().map(extent).collect::<Option<_>>().ok_or_else(|| {
                 io::Error::new(io::ErrorKind::InvalidData, format!("{stream:?} uses a block that is not in stock"))
             })?;
-            state.dead_bytes = state.dead_bytes.saturating_sub(segment::length(&extents));
+            state.dead_bytes = state.dead_bytes.saturating_sub(data_file::length(&extents));
             streams.insert(stream, extents);
         }
         Ok(streams)

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::io;
 
+use super::data_file::{DataFileId, Streams};
 use super::disk::{Folder, INDEX, LEDGER};
 use super::format::{Chain, LABEL_BYTES, Label};
 use super::index::{Entry, IndexReader, Places, places};
@@ -11,7 +12,6 @@ use super::ledger::Ledger;
 use super::lineage::LINEAGE;
 use super::recap::RECAP;
 use super::save::{LOCAL_SAVE, PROVISIONAL};
-use super::segment::{SegmentId, Streams};
 use super::stock::is_stock_file;
 use super::write_count;
 use crate::bounds::TIDY_SLACK_BYTES;
@@ -35,8 +35,8 @@ const OTHER_FILES: [&str; 14] = [
     "lock",
 ];
 
-/// Whether a file with a segment's name is one of this job, or what a crash has left of one.
-pub fn is_own_segment(folder: &Folder, name: &str) -> bool {
+/// Whether a file with a data file's name is one of this job, or what a crash has left of one.
+pub fn is_own_data_file(folder: &Folder, name: &str) -> bool {
     let start = || -> io::Result<_> {
         let file = folder.open(name, false)?;
         let mut start = vec![0; file.bytes()?.min(LABEL_BYTES) as usize];
@@ -52,7 +52,7 @@ pub fn is_own_segment(folder: &Folder, name: &str) -> bool {
 pub fn is_store_file(name: &str) -> bool {
     name == LEDGER
         || OTHER_FILES.contains(&name)
-        || SegmentId::from_name(name).is_some()
+        || DataFileId::from_name(name).is_some()
         || is_stock_file(name)
         || write_count::count_in(name).is_some()
 }
@@ -76,22 +76,22 @@ pub fn sweep(folder: &Folder) -> io::Result<()> {
     };
     let commit = ledger.record.and_then(|record| record.commit);
     let is_of_first_fetch =
-        |id: SegmentId| !ledger.caught_up && commit.is_some_and(|commit| id.epoch > commit.epoch.counter);
+        |id: DataFileId| !ledger.caught_up && commit.is_some_and(|commit| id.epoch > commit.epoch.counter);
     free_beyond(folder, &Ends::new(), |id| commit.is_none() || is_of_first_fetch(id))
 }
 
-/// The same once the commit has proved whole, with these ranks here and the others elsewhere. Returns the segments that the
+/// The same once the commit has proved whole, with these ranks here and the others elsewhere. Returns the data files that the
 /// index names.
 #[inline(never)]
-pub(super) fn sweep_surveyed(folder: &Folder, surveyed: &Inventory) -> io::Result<Vec<SegmentId>> {
+pub(super) fn sweep_surveyed(folder: &Folder, surveyed: &Inventory) -> io::Result<Vec<DataFileId>> {
     let ends = if matches!(folder.find(INDEX), Ok(None)) { Ok(Ends::new()) } else { named_ends(folder) };
     let Ok(mut ends) = ends else { return Ok(Vec::new()) };
     surveyed.parts.values().flat_map(Streams::values).for_each(|extents| extend(&mut ends, places(extents)));
     free_beyond(folder, &ends, |_| true).map(|()| ends.into_keys().collect())
 }
 
-/// Where the last block ends that is needed, in each segment.
-type Ends = BTreeMap<SegmentId, u64>;
+/// Where the last block ends that is needed, in each data file.
+type Ends = BTreeMap<DataFileId, u64>;
 
 fn extend(ends: &mut Ends, places: Places) {
     for (id, block) in places {
@@ -100,11 +100,12 @@ fn extend(ends: &mut Ends, places: Places) {
     }
 }
 
-fn free_beyond(folder: &Folder, ends: &Ends, may_go: impl Fn(SegmentId) -> bool) -> io::Result<()> {
+fn free_beyond(folder: &Folder, ends: &Ends, may_go: impl Fn(DataFileId) -> bool) -> io::Result<()> {
     let names = folder.list()?;
-    let segments = names.iter().filter_map(|name| Some((name, SegmentId::from_name(name).filter(|id| may_go(*id))?)));
+    let data_files =
+        names.iter().filter_map(|name| Some((name, DataFileId::from_name(name).filter(|id| may_go(*id))?)));
     let sizes: Vec<_> =
-        segments.filter_map(|(name, id)| Some((name, id, folder.open(name, false).ok()?.bytes().ok()?))).collect();
+        data_files.filter_map(|(name, id)| Some((name, id, folder.open(name, false).ok()?.bytes().ok()?))).collect();
     let has_spare_end = |id, bytes| ends.get(id).is_none_or(|end| bytes >= end + TIDY_SLACK_BYTES);
     let spare: Vec<_> = sizes.iter().filter(|(_, id, bytes)| has_spare_end(id, *bytes)).collect();
     if !spare.is_empty() {
@@ -113,7 +114,7 @@ fn free_beyond(folder: &Folder, ends: &Ends, may_go: impl Fn(SegmentId) -> bool)
     }
     spare.into_iter().try_for_each(|(name, id, _)| match ends.get(id) {
         Some(end) => folder.open(name, true)?.shorten(*end),
-        None if is_own_segment(folder, name) => folder.remove(name),
+        None if is_own_data_file(folder, name) => folder.remove(name),
         None => Ok(()),
     })
 }
@@ -140,8 +141,8 @@ pub fn empty(folder: &Folder) -> io::Result<()> {
         folder.remove(&names.swap_remove(place))?;
         folder.sync()?;
     }
-    names.retain(|name| match SegmentId::from_name(name) {
-        Some(_) => is_own_segment(folder, name),
+    names.retain(|name| match DataFileId::from_name(name) {
+        Some(_) => is_own_data_file(folder, name),
         None => is_store_file(name) || is_draft(name),
     });
     // The ledger goes last, so that a crash leaves the rest to the next launch.

@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
+use super::data_file::{self, DataFile, DataFileId, Extent, Streams};
 use super::disk::{Folder, INDEX};
 use super::index::{Entry, IndexReader, Places};
 use super::record::Commit;
-use super::segment::{self, Extent, Segment, SegmentId, Streams};
 
 /// A rank's state at a commit, or at a cut that led to one. Its bytes have not been checked.
 pub struct Moment<'a> {
@@ -19,18 +19,18 @@ pub struct Moment<'a> {
 pub struct History<'a, Visit> {
     folder: &'a Folder,
     visit: Visit,
-    segments: Segments<'a>,
+    data_files: DataFiles<'a>,
 }
 
 /// Opens each file that an index names, once.
-pub struct Segments<'a> {
+pub struct DataFiles<'a> {
     folder: &'a Folder,
-    open: BTreeMap<SegmentId, Arc<Segment>>,
+    open: BTreeMap<DataFileId, Arc<DataFile>>,
     /// A file could not be opened. Later cuts may have replaced all that it held.
     lacks_a_file: bool,
 }
 
-impl<'a> Segments<'a> {
+impl<'a> DataFiles<'a> {
     pub fn new(folder: &'a Folder) -> Self {
         Self { folder, open: BTreeMap::new(), lacks_a_file: false }
     }
@@ -40,10 +40,10 @@ impl<'a> Segments<'a> {
             let lost = |error| {
                 note(error);
                 self.lacks_a_file = true;
-                Segment::lost(self.folder, id)
+                DataFile::lost(self.folder, id)
             };
-            let open = || Arc::new(Segment::open(self.folder, id).unwrap_or_else(lost));
-            Extent { segment: self.open.entry(id).or_insert_with(open).clone(), block }
+            let open = || Arc::new(DataFile::open(self.folder, id).unwrap_or_else(lost));
+            Extent { data_file: self.open.entry(id).or_insert_with(open).clone(), block }
         };
         places.into_iter().map(extent).collect()
     }
@@ -56,7 +56,7 @@ impl<'a> Segments<'a> {
 impl<'a, Visit: FnMut(io::Result<Moment<'_>>)> History<'a, Visit> {
     /// Shows `visit` each rank's states up to `commit`, oldest first, and every error.
     pub fn toward(folder: &'a Folder, commit: Commit, visit: Visit) {
-        let mut history = Self { folder, visit, segments: Segments::new(folder) };
+        let mut history = Self { folder, visit, data_files: DataFiles::new(folder) };
         if let Err(error) = history.replay(commit) {
             (history.visit)(Err(error));
         }
@@ -76,20 +76,20 @@ impl<'a, Visit: FnMut(io::Result<Moment<'_>>)> History<'a, Visit> {
                     if !leads_there && at.is_none_or(|at| at > commit) {
                         continue;
                     }
-                    let streams = self.segments.streams(streams, |error| (self.visit)(Err(error)));
+                    let streams = self.data_files.streams(streams, |error| (self.visit)(Err(error)));
                     (rank, at, streams, leads_there)
                 }
                 Entry::Cut { rank, processes, cut, appended } => {
                     let Some(mut streams) = under_way.remove(&rank) else { continue };
-                    let appended = self.segments.extents(appended, |error| (self.visit)(Err(error)));
+                    let appended = self.data_files.extents(appended, |error| (self.visit)(Err(error)));
                     let at = Commit { epoch: label.epoch, safe_point: cut.safe_point, round: cut.round, processes };
-                    segment::apply(&mut streams, cut, appended);
+                    data_file::apply(&mut streams, cut, appended);
                     (rank, Some(at), streams, true)
                 }
                 Entry::Covered { .. } | Entry::Parity { .. } => continue,
             };
             if let Some(at) =
-                at.filter(|_| !(self.segments.lacks_a_file && streams.values().flatten().any(Extent::is_lost)))
+                at.filter(|_| !(self.data_files.lacks_a_file && streams.values().flatten().any(Extent::is_lost)))
             {
                 (self.visit)(Ok(Moment { rank, at, streams: &streams }));
             }

@@ -8,15 +8,15 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use crate::bounds::{HOLE_RETRIES, HOLE_SLACK_BYTES, HOLE_SLACK_PARTS};
+use crate::data_file::{DataFile, DataFileId, Extent};
 use crate::format::LABEL_BYTES;
 use crate::live::{State, Store};
 use crate::mutation::Mutation;
-use crate::segment::{Extent, Segment, SegmentId};
 
 /// The dead ranges of some files, as of one moment.
 #[derive(Default)]
 pub(super) struct DeadRanges {
-    files: Vec<(SegmentId, Vec<Range<u64>>)>,
+    files: Vec<(DataFileId, Vec<Range<u64>>)>,
     /// How much of them still takes room.
     bytes: u64,
     /// The same for the files that were passed over, since some thread was using them.
@@ -53,7 +53,7 @@ impl Extent {
     /// Its bytes are being moved. A rank knows nothing of that, so they must stay readable for as long as the file lasts.
     pub(super) fn vacate(&self) {
         let (offset, used) = (self.block.offset, &self.block.used);
-        add_range(&mut self.segment.vacated(), offset + u64::from(used.start)..offset + u64::from(used.end));
+        add_range(&mut self.data_file.vacated(), offset + u64::from(used.start)..offset + u64::from(used.end));
     }
 }
 
@@ -69,22 +69,22 @@ pub(super) fn total_bytes(ranges: &[Range<u64>]) -> u64 {
 }
 
 impl State {
-    fn uses(&self) -> BTreeMap<SegmentId, Use> {
-        let mut uses = BTreeMap::<SegmentId, Use>::new();
+    fn uses(&self) -> BTreeMap<DataFileId, Use> {
+        let mut uses = BTreeMap::<DataFileId, Use>::new();
         let unsettled = self.parts.values().flat_map(|part| {
             let deposits = part.deposited.values().flat_map(|deposited| &deposited.tail);
             part.pending.iter().flat_map(|parcel| &parcel.appended).chain(deposits)
         });
         for extent in self.all_streams().flat_map(|streams| streams.values().flatten()).chain(unsettled) {
-            uses.entry(extent.segment.id).or_default().add(extent);
+            uses.entry(extent.data_file.id).or_default().add(extent);
         }
         for part in self.parts.values().filter(|_| Mutation::FreeOlderStates.is_active()) {
-            for Extent { segment, block } in part.fallback.iter().flat_map(|it| it.streams.values().flatten()) {
-                uses.entry(segment.id).or_default().ranges.retain(|range| range.start != block.offset);
+            for Extent { data_file, block } in part.fallback.iter().flat_map(|it| it.streams.values().flatten()) {
+                uses.entry(data_file.id).or_default().ranges.retain(|range| range.start != block.offset);
             }
         }
-        for segment in self.segments.values().chain(self.lanes.values()) {
-            uses.entry(segment.id).or_default().references += 1;
+        for data_file in self.data_files.values().chain(self.tiers.values()) {
+            uses.entry(data_file.id).or_default().references += 1;
         }
         uses
     }
@@ -109,19 +109,19 @@ impl Store {
     pub(super) fn dead_ranges(&self) -> DeadRanges {
         // A file's time of change tells when the commit in it was made, until this attempt has one of its own.
         let has_saved = self.has_saved();
-        let may_change = |segment: &&Arc<Segment>| has_saved || segment.id.epoch == self.epoch.counter;
-        let least_bytes: BTreeMap<_, _> = (self.segments().iter().filter(may_change))
-            .filter_map(|segment| Some((segment.id, segment.least_hole_bytes()?)))
+        let may_change = |data_file: &&Arc<DataFile>| has_saved || data_file.id.epoch == self.epoch.counter;
+        let least_bytes: BTreeMap<_, _> = (self.data_files().iter().filter(may_change))
+            .filter_map(|data_file| Some((data_file.id, data_file.least_hole_bytes()?)))
             .collect();
         let (state, mut dead) = (self.state(), DeadRanges::default());
         for (id, mut used) in state.uses() {
-            let Some((segment, &least_bytes)) = state.segments.get(&id).zip(least_bytes.get(&id)) else { continue };
+            let Some((data_file, &least_bytes)) = state.data_files.get(&id).zip(least_bytes.get(&id)) else { continue };
             // Whoever reads or fills a block holds its file. While the state is locked, nobody else can get hold of one.
-            let plots = segment.plots();
-            let is_busy = Arc::strong_count(segment) != used.references + plots.len();
-            used.ranges.extend(plots.iter().chain(segment.vacated().iter()).cloned());
-            let gaps = used.gaps(segment.bytes(), least_bytes);
-            let bytes = total_bytes(&gaps).saturating_sub(total_bytes(&segment.holes()));
+            let plots = data_file.plots();
+            let is_busy = Arc::strong_count(data_file) != used.references + plots.len();
+            used.ranges.extend(plots.iter().chain(data_file.vacated().iter()).cloned());
+            let gaps = used.gaps(data_file.bytes(), least_bytes);
+            let bytes = total_bytes(&gaps).saturating_sub(total_bytes(&data_file.holes()));
             if is_busy && !Mutation::FreeBusyFiles.is_active() {
                 dead.busy_bytes += bytes;
             } else if bytes > 0 {
@@ -135,13 +135,13 @@ impl Store {
     /// Call once a new index is durable. A file that will not give its room back stays as it is, until it is removed.
     pub(super) fn free(&self, dead: DeadRanges) {
         for (id, gaps) in dead.files {
-            let Some(segment) = self.state().segments.get(&id).cloned() else { continue };
+            let Some(data_file) = self.state().data_files.get(&id).cloned() else { continue };
             // Opening it anew shows that the folder is still this agent's.
             let Ok(file) = self.folder.open(&id.name(), true) else { continue };
-            let known = segment.holes().clone();
+            let known = data_file.holes().clone();
             let mut new = gaps.iter().filter(|gap| !known.contains(gap));
-            if matches!(segment.file.has_name(), Ok(true)) && new.all(|gap| file.make_hole(gap.clone()).is_ok()) {
-                *segment.holes() = gaps;
+            if matches!(data_file.file.has_name(), Ok(true)) && new.all(|gap| file.make_hole(gap.clone()).is_ok()) {
+                *data_file.holes() = gaps;
             }
         }
     }

@@ -6,18 +6,18 @@ use hashferry_control::Cut;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use super::data_file::{Block, DataFileId, Extent, Streams};
 use super::disk::{Folder, INDEX, NamedFile};
 use super::format::{Chain, FRAME_HEADER_BYTES, Label};
 use super::parity::CoverName;
 use super::record::{Commit, Epoch};
-use super::segment::{Block, Extent, SegmentId, Streams};
 use crate::bounds::INDEX_WRITE_BYTES;
 
 /// Extents as the index stores them.
-pub type Places = Vec<(SegmentId, Block)>;
+pub type Places = Vec<(DataFileId, Block)>;
 
 pub fn places(extents: &[Extent]) -> Places {
-    extents.iter().map(|extent| (extent.segment.id, extent.block.clone())).collect()
+    extents.iter().map(|extent| (extent.data_file.id, extent.block.clone())).collect()
 }
 
 #[derive(Serialize, Deserialize)]

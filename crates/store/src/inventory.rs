@@ -8,6 +8,7 @@ use std::io;
 use hashferry_control::ENGINE_STREAM;
 use serde::{Deserialize, Serialize};
 
+use super::data_file::{self, Extent, Streams};
 use super::disk::Folder;
 use super::error::{is_limit, proves_damage};
 use super::history::{History, Moment};
@@ -15,7 +16,6 @@ use super::parity::{Cover, CoverName};
 use super::recap::Recap;
 use super::record::Commit;
 use super::save::{has_dropped, number_beside};
-use super::segment::{self, Extent, Streams};
 use super::shares::in_shares;
 use crate::bounds::{EARLY_FLUSH_BYTES, MAX_VERIFIERS};
 
@@ -133,14 +133,14 @@ impl Inventory {
         self.findings.unread_save = findings.unread;
         self.findings.has_dropped_save = has_dropped(folder, save).unwrap_or(false);
         self.findings.is_save_of_engine = parts.values().any(|streams| streams.contains_key(ENGINE_STREAM));
-        let bytes: u64 = parts.values().flat_map(Streams::values).map(|extents| segment::length(extents)).sum();
+        let bytes: u64 = parts.values().flat_map(Streams::values).map(|extents| data_file::length(extents)).sum();
         (self.save, self.findings.saved_rank_bytes) = (Some(save), bytes / parts.len().max(1) as u64);
-        // A store counts the references to each file, so there must be only one segment for it.
+        // A store counts the references to each file, so there must be only one data file for it.
         let known = self.parts.values().flat_map(Streams::values).flatten();
-        let mut known: BTreeMap<_, _> = known.map(|extent| (extent.segment.id, extent.segment.clone())).collect();
+        let mut known: BTreeMap<_, _> = known.map(|extent| (extent.data_file.id, extent.data_file.clone())).collect();
         let covered = covers.iter_mut().flat_map(|cover| cover.ranks.values_mut().chain([&mut cover.parity]));
         for extent in parts.values_mut().chain(covered).flat_map(Streams::values_mut).flatten() {
-            extent.segment = known.entry(extent.segment.id).or_insert_with(|| extent.segment.clone()).clone();
+            extent.data_file = known.entry(extent.data_file.id).or_insert_with(|| extent.data_file.clone()).clone();
         }
         self.covers = covers;
         self.parts.extend(parts.into_iter().map(|(rank, streams)| (number_beside(old, rank), streams)));
@@ -161,7 +161,7 @@ impl Inventory {
             Ok(Moment { rank, at, streams }) if at < commit && !parts.contains_key(&rank) => {
                 let is_whole = |extent: &Extent| {
                     let check = || extent.read(&mut buffer).inspect_err(|error| findings.note(error)).is_ok();
-                    *checked.entry((extent.segment.id, extent.block.offset)).or_insert_with(check)
+                    *checked.entry((extent.data_file.id, extent.block.offset)).or_insert_with(check)
                 };
                 if streams.values().flatten().all(is_whole) {
                     older.insert(rank, at);
@@ -193,14 +193,14 @@ impl Inventory {
     }
 
     pub fn bytes(&self) -> u64 {
-        self.parts.values().flat_map(Streams::values).map(|extents| segment::length(extents)).sum()
+        self.parts.values().flat_map(Streams::values).map(|extents| data_file::length(extents)).sum()
     }
 
     /// How many ranks it has of the commit itself, and their mean size.
     pub fn ranks_and_mean_bytes(&self) -> (u64, u64) {
         let ranks = self.parts.range(..self.processes).map(|(_, streams)| streams);
         let (count, extents) = (ranks.clone().count() as u64, ranks.flat_map(Streams::values));
-        (count, extents.map(|extents| segment::length(extents)).sum::<u64>().checked_div(count).unwrap_or(0))
+        (count, extents.map(|extents| data_file::length(extents)).sum::<u64>().checked_div(count).unwrap_or(0))
     }
 
     /// The ranks with a bad block. This also brings the commit into the page cache, from which ranks then read it.

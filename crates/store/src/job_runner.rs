@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use self::put_back::Held;
 use super::annex::Annex;
+use super::data_file::DataFileId;
 use super::disk::{Folder, LEDGER};
 use super::garbage;
 use super::holes::DeadRanges;
@@ -26,7 +27,6 @@ use super::parity::{Exchange, Set};
 use super::recap::{self, FoundRecap, RECAP};
 use super::record::{Commit, Epoch, Record};
 use super::save::{LOCAL_SAVE, PROVISIONAL, Resumed, Save};
-use super::segment::SegmentId;
 use super::stake::Stake;
 use super::stock::Stock;
 use super::tenure::{Adoption, Seat, Tenure};
@@ -156,7 +156,7 @@ pub struct JobRunner {
     surveyed: Inventory,
     /// The commit that its last store has had whole, until a survey has relied on that.
     trusted: Option<Commit>,
-    named_segments: Vec<SegmentId>,
+    named_data_files: Vec<DataFileId>,
     store: Option<(Arc<Store>, Option<IndexWriter>)>,
     held: Held,
     pub stock: Arc<Stock>,
@@ -225,7 +225,7 @@ impl JobRunner {
                 was_watched: false,
                 surveyed,
                 trusted: None,
-                named_segments: Vec::new(),
+                named_data_files: Vec::new(),
                 store: None,
                 held: Held::default(),
                 notices: Vec::new(),
@@ -318,7 +318,7 @@ impl JobRunner {
                 self.ledger.write(&self.folder)?;
                 // The commit has proved whole without whatever the index does not name.
                 self.held.keep_only(&self.surveyed);
-                self.named_segments = garbage::sweep_surveyed(&self.folder, &self.surveyed)?;
+                self.named_data_files = garbage::sweep_surveyed(&self.folder, &self.surveyed)?;
                 Done::Adopted
             }
             Job::Record(record, stake) => {
@@ -455,7 +455,7 @@ impl JobRunner {
         if !is_worth_it() || free_bytes() / ROOMY_DISK_STATES > store.live_bytes() + store.garbage_bytes() {
             return Ok(());
         }
-        store.leave_lanes();
+        store.leave_tiers();
         self.free(store.dead_ranges()).map(|()| store.finish_freeing())?;
         if is_worth_it() && !store.has_lost_files()? && store.squeeze(free_bytes() / 2)? {
             self.checkpoint().map(|()| store.finish_freeing())?;
@@ -467,7 +467,7 @@ impl JobRunner {
     /// What the files of its store take, once that is sealed.
     pub fn occupied_bytes(&self) -> Option<u64> {
         let Some((store, Some(_))) = &self.store else { return None };
-        Some(store.segments().iter().map(|segment| segment.occupied_bytes()).sum())
+        Some(store.data_files().iter().map(|data_file| data_file.occupied_bytes()).sum())
     }
 
     /// Frees all parity. Returns whether there was any.
@@ -558,12 +558,12 @@ impl JobRunner {
         let (folder, written_bytes) = (self.folder.clone(), self.written_bytes.clone());
         let store = Store::new(folder, epoch, processes, (commit, save), (origin, covers), written_bytes);
         if self.surveyed.is_unchecked {
-            let files = store.segments();
-            store.state().take_on_trust(files.iter().map(|segment| segment.id));
+            let files = store.data_files();
+            store.state().take_on_trust(files.iter().map(|data_file| data_file.id));
         }
         store.take_in(&self.stock);
-        self.held.segments.clear();
-        store.state().once_named = std::mem::take(&mut self.named_segments);
+        self.held.data_files.clear();
+        store.state().once_named = std::mem::take(&mut self.named_data_files);
         Ok(self.store.insert((Arc::new(store), None)).0.clone())
     }
 

@@ -4,9 +4,9 @@
 
 use std::io;
 
+use crate::data_file::{self, Streams};
 use crate::live::{Part, State, Store, misuse};
 use crate::parcel::Parcel;
-use crate::segment::{self, Streams};
 
 /// How far such a rank has come. That ends with its first commit.
 pub enum LateCopy {
@@ -24,7 +24,7 @@ impl State {
             return Ok(());
         }
         let streams = parcel.into_streams();
-        (part.lengths, part.late_copy) = (segment::lengths(&streams), Some(LateCopy::Arrived(streams)));
+        (part.lengths, part.late_copy) = (data_file::lengths(&streams), Some(LateCopy::Arrived(streams)));
         self.live_bytes += bytes;
         Ok(())
     }
@@ -38,7 +38,7 @@ impl Part {
                 return Err(misuse(format!("a cut of rank {} came before its copy", parcel.rank)));
             }
             Some(LateCopy::Arrived(mut streams)) => {
-                segment::apply(&mut streams, parcel.cut.clone(), std::mem::take(&mut parcel.appended));
+                data_file::apply(&mut streams, parcel.cut.clone(), std::mem::take(&mut parcel.appended));
                 let whole = Parcel::whole(parcel.rank, &streams);
                 (parcel.cut.edits, parcel.appended) = (whole.cut.edits, whole.appended);
             }

@@ -12,17 +12,17 @@ use hashferry_control::{Cut, Edit, Level, Resume};
 use serde::{Deserialize, Serialize};
 
 use super::annex::ANNEX;
+use super::data_file::{self, Block, DataFile, DataFileId, Extent, Streams};
 use super::disk::Folder;
 use super::fallback::Fallback;
 use super::index::{Entry, places};
-use super::lanes::Lane;
 use super::late_copy::LateCopy;
 use super::losses::Losses;
 use super::parcel::{Kind, Parcel};
 use super::parity::{Cover, Covers};
 use super::record::{Commit, Epoch};
 use super::save::{Resumed, number_beside};
-use super::segment::{self, Block, Extent, Segment, SegmentId, Streams};
+use super::tiers::Tier;
 use crate::bounds::{HEAVY_FILE_WORK_BYTES, MAX_IO_THREADS};
 use crate::check::Trust;
 use crate::deposits::Deposited;
@@ -82,10 +82,10 @@ pub(super) struct State {
     pub logged: usize,
     /// The safe point of the last record in the ledger, if this attempt has cut there.
     pub recorded: u64,
-    pub segments: BTreeMap<SegmentId, Arc<Segment>>,
+    pub data_files: BTreeMap<DataFileId, Arc<DataFile>>,
     /// Those of the index that the attempt found. They are the job's, even if their labels are damaged.
-    pub once_named: Vec<SegmentId>,
-    pub lanes: BTreeMap<Lane, Arc<Segment>>,
+    pub once_named: Vec<DataFileId>,
+    pub tiers: BTreeMap<Tier, Arc<DataFile>>,
     /// The furthest safe point at which a cut has begun to arrive.
     pub last_begun: u64,
     pub has_unsynced_names: bool,
@@ -95,8 +95,8 @@ pub(super) struct State {
     /// The same since the last look for holes, and how many looks have since found files in use.
     pub unfreed_bytes: u64,
     pub busy_looks: u32,
-    /// How many segments the last tidy-up left, and whether one is under way.
-    pub tidy_segments: usize,
+    /// How many data files the last tidy-up left, and whether one is under way.
+    pub tidy_data_files: usize,
     pub is_compacted: bool,
     /// See [`Store::commit_progress`].
     commit_progress: u64,
@@ -155,8 +155,8 @@ pub struct Store {
     /// The save beside it from which the ranks go on, if they do.
     pub save: Option<Resumed>,
     state: Mutex<State>,
-    /// The last number given to a segment. It is held while one is made, and the state is not, since a disk may hang.
-    pub(super) last_segment: Mutex<u64>,
+    /// The last number given to a data file. It is held while one is made, and the state is not, since a disk may hang.
+    pub(super) last_data_file: Mutex<u64>,
     pub(super) written_bytes: Arc<AtomicU64>,
     /// The thread that frees the files which the last checkpoint has removed.
     pub(super) freeing: Mutex<Option<JoinHandle<()>>>,
@@ -177,7 +177,7 @@ pub fn uneven_safe_points(safe_point: u64, round: u64, other_round: u64) -> Stri
 }
 
 pub(super) fn bytes(streams: &Streams) -> u64 {
-    streams.values().map(|extents| segment::length(extents)).sum()
+    streams.values().map(|extents| data_file::length(extents)).sum()
 }
 
 impl Store {
@@ -190,11 +190,11 @@ impl Store {
         written_bytes: Arc<AtomicU64>,
     ) -> Self {
         let extents = origin.values().chain(covers.iter().flat_map(Cover::streams)).flat_map(Streams::values).flatten();
-        for Extent { segment, block } in extents.clone() {
-            segment.file.shrinkage.note_write(block.offset + u64::from(block.bytes));
+        for Extent { data_file, block } in extents.clone() {
+            data_file.file.shrinkage.note_write(block.offset + u64::from(block.bytes));
         }
-        let segments = extents.map(|extent| (extent.segment.id, extent.segment.clone())).collect();
-        let state = Mutex::new(State { origin, segments, covers: Covers::of(covers), ..State::default() });
+        let data_files = extents.map(|extent| (extent.data_file.id, extent.data_file.clone())).collect();
+        let state = Mutex::new(State { origin, data_files, covers: Covers::of(covers), ..State::default() });
         Self {
             folder,
             epoch,
@@ -202,7 +202,7 @@ impl Store {
             started_from,
             save,
             state,
-            last_segment: Mutex::default(),
+            last_data_file: Mutex::default(),
             freeing: Mutex::default(),
             losses: Losses::default(),
             written_bytes,
@@ -232,7 +232,7 @@ impl Store {
             if let Some(saved) = saved {
                 (fallback, base) = (Some(Fallback::new(base, &saved)), saved);
             }
-            let lengths = segment::lengths(&base);
+            let lengths = data_file::lengths(&base);
             state.live_bytes += lengths.values().sum::<u64>();
             state.parts.insert(rank, Part { base, fallback, lengths, late_copy, ..Part::default() });
         }
@@ -339,17 +339,17 @@ impl Store {
         self.state().parts.keys().copied().collect()
     }
 
-    /// Makes durable every block that a cut has or is expected to need, and the names of the segments.
+    /// Makes durable every block that a cut has or is expected to need, and the names of the data files.
     pub(super) fn sync_data(&self) -> io::Result<()> {
-        let (segments, has_unsynced_names) = {
+        let (data_files, has_unsynced_names) = {
             let mut state = self.state();
-            (state.segments.values().cloned().collect::<Vec<_>>(), std::mem::take(&mut state.has_unsynced_names))
+            (state.data_files.values().cloned().collect::<Vec<_>>(), std::mem::take(&mut state.has_unsynced_names))
         };
-        let due: Vec<_> = segments.into_iter().filter(|segment| segment.needs_sync()).collect();
-        let sync = |segments: &[Arc<Segment>]| {
-            segments.iter().try_for_each(|segment| segment.sync().map(|()| self.note_sync()))
+        let due: Vec<_> = data_files.into_iter().filter(|data_file| data_file.needs_sync()).collect();
+        let sync = |data_files: &[Arc<DataFile>]| {
+            data_files.iter().try_for_each(|data_file| data_file.sync().map(|()| self.note_sync()))
         };
-        match due.iter().map(|segment| segment.bytes()).sum::<u64>() < HEAVY_FILE_WORK_BYTES {
+        match due.iter().map(|data_file| data_file.bytes()).sum::<u64>() < HEAVY_FILE_WORK_BYTES {
             true => sync(&due)?,
             false => in_shares(&due, MAX_IO_THREADS, sync).into_iter().collect::<io::Result<()>>()?,
         }
@@ -378,8 +378,8 @@ impl Store {
             dead_bytes += part.fallback.take().map_or(0, |fallback| bytes(&fallback.streams));
             let mut bytes_in = bytes(&part.base);
             for parcel in part.pending.drain(..count.min(part.pending.len())) {
-                bytes_in += segment::length(&parcel.appended);
-                segment::apply(&mut part.base, parcel.cut, parcel.appended);
+                bytes_in += data_file::length(&parcel.appended);
+                data_file::apply(&mut part.base, parcel.cut, parcel.appended);
             }
             dead_bytes += bytes_in - bytes(&part.base);
         }
@@ -480,7 +480,7 @@ impl Store {
             (false, false) => state.origin.get(&rank)?,
         };
         let streams = streams.iter().filter(|(name, _)| *name != ANNEX);
-        let streams = streams.map(|(name, extents)| (name.clone(), segment::length(extents))).collect();
+        let streams = streams.map(|(name, extents)| (name.clone(), data_file::length(extents))).collect();
         Some(Resume { safe_point: commit.safe_point, round: commit.round, streams, is_provisional })
     }
 
@@ -492,55 +492,55 @@ impl Store {
     pub fn locate(&self, rank: u32, inherited: bool, stream: &str, range: Range<u64>) -> Option<Vec<Extent>> {
         let state = self.state();
         let streams = if inherited { self.old_ranks(&state).get(&rank)? } else { &state.parts.get(&rank)?.base };
-        let extents = segment::slice(streams.get(stream).map_or(&[], Vec::as_slice), range.clone());
-        (Some(segment::length(&extents)) == range.end.checked_sub(range.start)).then_some(extents)
+        let extents = data_file::slice(streams.get(stream).map_or(&[], Vec::as_slice), range.clone());
+        (Some(data_file::length(&extents)) == range.end.checked_sub(range.start)).then_some(extents)
     }
 
     /// Room for a block that is yet to be written.
-    pub(super) fn reserve(&self, lane: Lane, bytes: u32, alignment: u64) -> io::Result<Extent> {
-        let segment = self.segment_for(lane)?;
+    pub(super) fn reserve(&self, tier: Tier, bytes: u32, alignment: u64) -> io::Result<Extent> {
+        let data_file = self.data_file_for(tier)?;
         self.written_bytes.fetch_add(bytes.into(), Relaxed);
         Ok(Extent {
-            block: Block { offset: segment.reserve(bytes, alignment), bytes, checksum: 0, used: 0..0 },
-            segment,
+            block: Block { offset: data_file.reserve(bytes, alignment), bytes, checksum: 0, used: 0..0 },
+            data_file,
         })
     }
 
-    pub(super) fn segment_for(&self, lane: Lane) -> io::Result<Arc<Segment>> {
-        self.segment_of(lane)?.map_or_else(|| self.open_lane(lane), Ok)
+    pub(super) fn data_file_for(&self, tier: Tier) -> io::Result<Arc<DataFile>> {
+        self.data_file_of(tier)?.map_or_else(|| self.open_tier(tier), Ok)
     }
 
-    fn segment_of(&self, lane: Lane) -> io::Result<Option<Arc<Segment>>> {
+    fn data_file_of(&self, tier: Tier) -> io::Result<Option<Arc<DataFile>>> {
         let state = self.state();
         if state.is_closed {
             return Err(attempt_is_over());
         }
-        Ok(state.lanes.get(&lane).filter(|segment| !segment.file.is_lost()).cloned())
+        Ok(state.tiers.get(&tier).filter(|data_file| !data_file.file.is_lost()).cloned())
     }
 
-    fn open_lane(&self, lane: Lane) -> io::Result<Arc<Segment>> {
-        let mut number = self.last_segment.lock().expect("no thread panics while it makes a segment");
-        if let Some(segment) = self.segment_of(lane)? {
-            return Ok(segment);
+    fn open_tier(&self, tier: Tier) -> io::Result<Arc<DataFile>> {
+        let mut number = self.last_data_file.lock().expect("no thread panics while it makes a data file");
+        if let Some(data_file) = self.data_file_of(tier)? {
+            return Ok(data_file);
         }
-        let segment = loop {
+        let data_file = loop {
             *number += 1;
-            if self.state().segments.contains_key(&SegmentId { epoch: self.epoch.counter, number: *number }) {
+            if self.state().data_files.contains_key(&DataFileId { epoch: self.epoch.counter, number: *number }) {
                 continue;
             }
-            match Segment::create(&self.folder, self.epoch, *number, lane.caching()) {
+            match DataFile::create(&self.folder, self.epoch, *number, tier.caching()) {
                 Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
                 made => break Arc::new(made?),
             }
         };
         let state = &mut *self.state();
-        state.segments.insert(segment.id, segment.clone());
-        state.lanes.insert(lane, segment.clone());
+        state.data_files.insert(data_file.id, data_file.clone());
+        state.tiers.insert(tier, data_file.clone());
         state.has_unsynced_names = true;
-        Ok(segment)
+        Ok(data_file)
     }
 
-    pub(super) fn segments(&self) -> Vec<Arc<Segment>> {
-        self.state().segments.values().cloned().collect()
+    pub(super) fn data_files(&self) -> Vec<Arc<DataFile>> {
+        self.state().data_files.values().cloned().collect()
     }
 }

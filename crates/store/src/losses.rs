@@ -9,9 +9,9 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Mutex, PoisonError};
 
+use crate::data_file::{self, DataFileId, Extent, Streams};
 use crate::live::{Part, Point, State, Store, misuse};
 use crate::parcel::Parcel;
-use crate::segment::{self, Extent, SegmentId, Streams};
 
 #[derive(Default)]
 pub(super) struct Losses {
@@ -25,7 +25,7 @@ pub(super) struct Losses {
     /// The log has been told that the last commit is damaged.
     is_told: AtomicBool,
     /// The files that have been found lost while it was.
-    lost_files: Mutex<BTreeSet<SegmentId>>,
+    lost_files: Mutex<BTreeSet<DataFileId>>,
     /// The last safe point for whose cuts the files were looked at.
     looked_at: Mutex<u64>,
 }
@@ -40,7 +40,7 @@ pub(super) enum Harm {
 }
 
 fn loss_in(streams: &Streams) -> Option<io::Error> {
-    streams.values().flatten().find_map(|extent| extent.segment.file.loss())
+    streams.values().flatten().find_map(|extent| extent.data_file.file.loss())
 }
 
 impl Part {
@@ -48,7 +48,7 @@ impl Part {
     pub fn after(&self, cuts: usize) -> Streams {
         let mut streams = self.base.clone();
         for parcel in self.pending.iter().take(cuts) {
-            segment::apply(&mut streams, parcel.cut.clone(), parcel.appended.clone());
+            data_file::apply(&mut streams, parcel.cut.clone(), parcel.appended.clone());
         }
         streams
     }
@@ -56,7 +56,7 @@ impl Part {
 
 impl State {
     pub fn any_loss(&self) -> Option<io::Error> {
-        self.segments.values().find_map(|segment| segment.file.loss())
+        self.data_files.values().find_map(|data_file| data_file.file.loss())
     }
 
     /// In the state after so many of the pending cuts.
@@ -92,9 +92,9 @@ impl Store {
     }
 
     pub(super) fn has_lost_files(&self) -> io::Result<bool> {
-        self.segments().iter().try_for_each(|segment| segment.file.look_for_loss())?;
+        self.data_files().iter().try_for_each(|data_file| data_file.file.look_for_loss())?;
         let mut state = self.state();
-        state.lanes.retain(|_, segment| !segment.file.is_lost());
+        state.tiers.retain(|_, data_file| !data_file.file.is_lost());
         Ok(state.any_loss().is_some())
     }
 
@@ -136,7 +136,11 @@ impl Store {
         self.fail_unless_losses_can_be_mended()?;
         let loss = self.state().loss_in_commit();
         if loss.is_some() {
-            let lost = self.segments().into_iter().filter(|segment| segment.file.is_lost()).map(|segment| segment.id);
+            let lost = self
+                .data_files()
+                .into_iter()
+                .filter(|data_file| data_file.file.is_lost())
+                .map(|data_file| data_file.id);
             self.losses.lost_files.lock().unwrap_or_else(PoisonError::into_inner).extend(lost);
         }
         Ok((self.losses.is_told.swap(loss.is_some(), SeqCst) != loss.is_some()).then(|| match loss {
@@ -211,7 +215,7 @@ impl Store {
         cut.edits.retain(|edit| {
             let stays = mend.cut.edits.iter().all(|other| other.stream != edit.stream);
             end += edit.append_bytes;
-            appended.extend(stays.then(|| segment::slice(&old, end - edit.append_bytes..end)).into_iter().flatten());
+            appended.extend(stays.then(|| data_file::slice(&old, end - edit.append_bytes..end)).into_iter().flatten());
             stays
         });
         cut.edits.extend(mend.cut.edits);

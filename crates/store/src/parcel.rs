@@ -3,7 +3,7 @@
 use hashferry_control::{Caching, Cut, Edit};
 use serde::{Deserialize, Serialize};
 
-use super::segment::{self, Extent, Streams};
+use super::data_file::{self, Extent, Streams};
 
 /// What a parcel's edits are to the store that takes them.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -35,7 +35,7 @@ impl Parcel {
         let edit = |(stream, extents): (&String, &Vec<Extent>)| Edit {
             stream: stream.clone(),
             keep: 0..0,
-            append_bytes: segment::length(extents),
+            append_bytes: data_file::length(extents),
         };
         let cut = without_point(streams.iter().map(edit).collect());
         Self { kind: Kind::Whole, rank, cut, appended: streams.values().flatten().cloned().collect() }
@@ -44,12 +44,12 @@ impl Parcel {
     /// Those of a cut from nothing.
     pub(crate) fn into_streams(self) -> Streams {
         let mut streams = Streams::new();
-        segment::apply(&mut streams, self.cut, self.appended);
+        data_file::apply(&mut streams, self.cut, self.appended);
         streams
     }
 
     pub fn bytes(&self) -> u64 {
-        segment::length(&self.appended)
+        data_file::length(&self.appended)
     }
 }
 

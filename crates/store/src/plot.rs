@@ -10,13 +10,13 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use hashferry_control::{BLOCK_BYTES, Caching, Edit};
 
+use crate::data_file::{Block, DataFile, Extent};
 use crate::disk::DiskFile;
 use crate::live::{Store, misuse};
 use crate::parcel::{Kind, Parcel, without_point};
-use crate::segment::{Block, Extent, Segment};
 
 pub struct Plot {
-    segment: Arc<Segment>,
+    data_file: Arc<DataFile>,
     shared: Option<Arc<dyn DiskFile>>,
     /// What is left of it, in that file.
     pub free: Range<u64>,
@@ -27,20 +27,20 @@ pub struct Plot {
 impl Store {
     /// For the bytes that a stream expects to append. It is empty on a network disk.
     pub fn plot(&self, rank: u32, expected: &Edit, caching: Caching) -> io::Result<Plot> {
-        let segment = self.segment_for(self.lane_of_deposit(rank, expected, caching))?;
-        let shared = segment.file.share();
+        let data_file = self.data_file_for(self.tier_of_deposit(rank, expected, caching))?;
+        let shared = data_file.file.share();
         let bytes = expected.append_bytes.try_into().unwrap_or(u32::MAX);
-        let start = shared.as_ref().map(|_| segment.reserve(bytes, BLOCK_BYTES as u64));
+        let start = shared.as_ref().map(|_| data_file.reserve(bytes, BLOCK_BYTES as u64));
         let whole = start.map_or(0..0, |start| start..start + u64::from(bytes));
-        segment.plots().push(whole.clone());
-        let plot = Plot { segment, shared, free: whole.clone(), whole };
-        start.map_or(Ok(()), |_| plot.segment.guard(plot.whole.end)).map(|()| plot)
+        data_file.plots().push(whole.clone());
+        let plot = Plot { data_file, shared, free: whole.clone(), whole };
+        start.map_or(Ok(()), |_| plot.data_file.guard(plot.whole.end)).map(|()| plot)
     }
 }
 
 impl Drop for Plot {
     fn drop(&mut self) {
-        let mut plots = self.segment.plots();
+        let mut plots = self.data_file.plots();
         plots.iter().position(|plot| *plot == self.whole).map(|place| plots.swap_remove(place));
     }
 }
@@ -58,18 +58,18 @@ impl Plot {
         {
             return Err(misuse(format!("a deposit of rank {rank} does not fit its plot")));
         }
-        let (segment, end) = (&self.segment, start + edit.append_bytes);
+        let (data_file, end) = (&self.data_file, start + edit.append_bytes);
         let extent = |(offset, &checksum): (u64, &u32)| {
             let bytes = (end - offset).min(BLOCK_BYTES as u64) as u32;
-            Extent { segment: segment.clone(), block: Block { offset, bytes, checksum, used: 0..bytes } }
+            Extent { data_file: data_file.clone(), block: Block { offset, bytes, checksum, used: 0..bytes } }
         };
         let appended = (start..end).step_by(BLOCK_BYTES).zip(checksums).map(extent).collect();
         self.free.start = end;
-        self.shared.iter().try_for_each(|shared| segment.file.take_write(shared, start..end))?;
-        segment.note_write();
+        self.shared.iter().try_for_each(|shared| data_file.file.take_write(shared, start..end))?;
+        data_file.note_write();
         store.written_bytes.fetch_add(edit.append_bytes, Relaxed);
         store.state().add_deposit(Parcel {
-            kind: Kind::Deposit(segment.caching),
+            kind: Kind::Deposit(data_file.caching),
             rank,
             cut: without_point(vec![edit]),
             appended,

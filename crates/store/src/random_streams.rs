@@ -7,7 +7,7 @@ use std::sync::Arc;
 use fastrand::Rng;
 use hashferry_control::{Caching, Edit};
 
-use crate::segment::read_all;
+use crate::data_file::read_all;
 use crate::{CutWriter, Parcel, Store};
 
 /// A rank's streams.

@@ -15,18 +15,18 @@ use hashferry_control::wire;
 use serde::{Deserialize, Serialize};
 
 use crate::bounds::{BLOCK_BYTES, EARLY_FLUSH_BYTES, LEAST_STOCK_FILE_BYTES, STOCK_FILE_PARTS};
+use crate::data_file::{Block, DataFile, DataFileId, Extent};
 use crate::disk::{Folder, NamedFile};
 use crate::error::at;
 use crate::format::{Chain, Label};
 use crate::live::Store;
 use crate::mutation::Mutation;
 use crate::record::Epoch;
-use crate::segment::{Block, Extent, Segment, SegmentId};
 
 /// Names a block within one life of its machine's agent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct BlockName {
-    segment: SegmentId,
+    data_file: DataFileId,
     offset: u64,
     bytes: u32,
     checksum: u32,
@@ -35,7 +35,7 @@ pub struct BlockName {
 impl BlockName {
     pub(crate) fn of(extent: &Extent) -> Self {
         let Block { offset, bytes, checksum, .. } = extent.block;
-        Self { segment: extent.segment.id, offset, bytes, checksum }
+        Self { data_file: extent.data_file.id, offset, bytes, checksum }
     }
 
     fn whole_at(self, offset: u64) -> Block {
@@ -100,10 +100,10 @@ impl Store {
         to.write_all(&wire::encode(&offer))?;
         let mut buffer = Vec::new();
         for name in offer.missing {
-            let segment = self.state().segments.get(&name.segment).cloned();
+            let data_file = self.state().data_files.get(&name.data_file).cloned();
             // Damage is for the reads that depend on it to report.
-            let is_there = segment.is_some_and(|segment| {
-                Extent { segment, block: name.whole_at(name.offset) }.read_in_passing(&mut buffer).is_ok()
+            let is_there = data_file.is_some_and(|data_file| {
+                Extent { data_file, block: name.whole_at(name.offset) }.read_in_passing(&mut buffer).is_ok()
             });
             to.write_all(&[is_there.into()])?;
             to.write_all(if is_there { &buffer } else { &[] })?;
@@ -180,33 +180,33 @@ impl Stock {
     }
 
     /// Makes its files data files of the attempt `epoch`, and returns them with their blocks. What fails is fetched again.
-    pub(crate) fn hand_over(&self, epoch: Epoch) -> (Vec<Arc<Segment>>, BTreeMap<u16, Held<Extent>>) {
+    pub(crate) fn hand_over(&self, epoch: Epoch) -> (Vec<Arc<DataFile>>, BTreeMap<u16, Held<Extent>>) {
         self.turn.fetch_add(1, SeqCst);
         let (state, mut last_number) = (&mut *self.state(), 0);
         let mut rename = |number: u64| loop {
             last_number += 1;
-            let id = SegmentId { epoch: epoch.counter, number: last_number };
+            let id = DataFileId { epoch: epoch.counter, number: last_number };
             // A rename alone would replace a file of a folder that has met this counter before.
             match self.folder.create_new(&id.name()) {
                 Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
                 made => {
                     made.and_then(|_| self.folder.rename(&file_name(number), &id.name())).ok()?;
-                    return Segment::open(&self.folder, id).ok().map(Arc::new);
+                    return DataFile::open(&self.folder, id).ok().map(Arc::new);
                 }
             }
         };
-        let segments: BTreeMap<_, _> =
+        let data_files: BTreeMap<_, _> =
             state.files.keys().filter_map(|number| Some((*number, rename(*number)?))).collect();
         let extent = |(name, (number, offset)): (BlockName, Place)| {
-            let segment = segments.get(&number).filter(|it| offset + u64::from(name.bytes) <= it.bytes())?;
-            Some((name, Extent { segment: segment.clone(), block: name.whole_at(offset) }))
+            let data_file = data_files.get(&number).filter(|it| offset + u64::from(name.bytes) <= it.bytes())?;
+            Some((name, Extent { data_file: data_file.clone(), block: name.whole_at(offset) }))
         };
         let sources = std::mem::take(&mut state.sources).into_iter().map(|(source, Held { life, blocks })| {
             (source, Held { life, blocks: blocks.into_iter().filter_map(extent).collect() })
         });
         let sources = sources.collect();
         self.empty(state);
-        (segments.into_values().collect(), sources)
+        (data_files.into_values().collect(), sources)
     }
 }
 

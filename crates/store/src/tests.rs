@@ -166,7 +166,7 @@ fn a_lasting_stream_is_neither_copied_nor_kept_among_garbage() {
         let mut attempt = Attempt::begin(&folder);
         attempt.write_all(&[("plan", &plan[..]), ("pass", &pass[..])][..1 + usize::from(is_in_first_cut)]);
         attempt.commit_cuts();
-        let plan_file = |attempt: &Attempt| attempt.store.locate(0, false, "plan", 0..1).unwrap()[0].segment.id;
+        let plan_file = |attempt: &Attempt| attempt.store.locate(0, false, "plan", 0..1).unwrap()[0].data_file.id;
         let first_file = plan_file(&attempt);
         for cut in 0..6 {
             if cut % 2 == 1 {
@@ -376,7 +376,7 @@ fn what_a_rank_has_written_to_its_plot_is_synced_only_once_a_cut_needs_it() {
         plot.take(&store, rank, edit(0, len), &checksums).unwrap();
         assert!(plot.take(&store, rank, edit(len, len), &checksums).is_err());
     }
-    let needs_sync = || store.locate_deposited(0, "shelf", 0..1).unwrap()[0].segment.needs_sync();
+    let needs_sync = || store.locate_deposited(0, "shelf", 0..1).unwrap()[0].data_file.needs_sync();
     assert!(!needs_sync());
     for rank in 0..RANKS {
         let cut = Cut { safe_point: 1, round: 0, edits: vec![edit(len, 0)], awaited: false, obeyed: 0 };
@@ -530,7 +530,7 @@ fn many_files_of_deposits_make_no_tidy_up_copy_a_commit() {
         let mut writer = CutWriter::of_deposit(store.clone(), 0, edit, Caching::WriteBack);
         store.add_cut(store.epoch, writer.write(&[2; 300 << 10]).map(|()| writer.finish()).unwrap()).unwrap();
     }
-    let file = || store.locate(0, false, "table", 0..1).unwrap()[0].segment.id;
+    let file = || store.locate(0, false, "table", 0..1).unwrap()[0].data_file.id;
     let before = file();
     attempt.runner.tidy().unwrap();
     assert_eq!(file(), before);
@@ -603,7 +603,7 @@ fn the_store_answers_while_a_new_file_hangs() {
     let store = Attempt::begin(&Folder::new(disk.clone(), dir.path(), 0, [7; 32])).store;
     let (answer, answered) = std::sync::mpsc::channel();
     std::thread::scope(|scope| {
-        scope.spawn(|| store.reserve(super::lanes::Lane::Moved, 1, 1).unwrap());
+        scope.spawn(|| store.reserve(super::tiers::Tier::Moved, 1, 1).unwrap());
         disk.0.wait();
         scope.spawn(|| answer.send(store.live_bytes()));
         let has_answered = answered.recv_timeout(std::time::Duration::from_secs(60)).is_ok();
@@ -655,9 +655,9 @@ fn is_early_cut_noticed(bytes: u64) -> bool {
     let dir = tempfile::tempdir().unwrap();
     let mut attempt = Attempt::begin(&folder_in(dir.path()));
     attempt.write("first", &[1; 1000]);
-    for segment in attempt.store.segments() {
-        segment.file.shorten(bytes).unwrap();
-        segment.write_at(b"more", segment.reserve(4, 1)).unwrap();
+    for data_file in attempt.store.data_files() {
+        data_file.file.shorten(bytes).unwrap();
+        data_file.write_at(b"more", data_file.reserve(4, 1)).unwrap();
     }
     attempt.runner.check_files().is_err_and(|error| error.to_string().contains("cut short"))
 }
@@ -675,7 +675,7 @@ fn so_is_one_that_a_ranks_own_write_hides() {
         let mut attempt = Attempt::begin(&folder_in(dir.path()));
         let edit = |start| Edit { stream: "record".into(), keep: 0..start, append_bytes: 1000 };
         CutWriter::of_deposit(attempt.store.clone(), 0, edit(0), Caching::WriteBack).write(&[1; 1000]).unwrap();
-        let cut = || attempt.store.segments().iter().for_each(|segment| segment.file.shorten(500).unwrap());
+        let cut = || attempt.store.data_files().iter().for_each(|data_file| data_file.file.shorten(500).unwrap());
         is_cut_before_the_plot.then(cut);
         let plot = attempt.store.plot(0, &edit(1000), Caching::WriteBack).unwrap();
         (!is_cut_before_the_plot).then(cut);
@@ -704,17 +704,17 @@ fn a_file_that_was_cut_short_is_noticed_though_it_has_grown_again() {
     let mut attempt = Attempt::begin(&folder_in(dir.path()));
     attempt.write("first", &[1; 1000]);
     attempt.commit_cuts();
-    let segment = attempt.store.locate(0, false, "first", 0..1).unwrap()[0].segment.clone();
-    segment.file.shorten(500).unwrap();
-    segment.write_at(b"more", segment.reserve(4, 1)).unwrap();
+    let data_file = attempt.store.locate(0, false, "first", 0..1).unwrap()[0].data_file.clone();
+    data_file.file.shorten(500).unwrap();
+    data_file.write_at(b"more", data_file.reserve(4, 1)).unwrap();
     assert!(attempt.runner.check_files().unwrap_err().to_string().contains("cut short"));
 }
 
 /// An only copy that has committed one stream, and has voted for a cut that replaces it from another file.
 struct Voted {
     attempt: Attempt,
-    old: Arc<segment::Segment>,
-    new: Arc<segment::Segment>,
+    old: Arc<data_file::DataFile>,
+    new: Arc<data_file::DataFile>,
 }
 
 impl Voted {
@@ -723,13 +723,13 @@ impl Voted {
         attempt.store.mend_losses();
         attempt.write("table", &[1; 1000]);
         attempt.commit_cuts();
-        attempt.store.leave_lanes();
+        attempt.store.leave_tiers();
         for rank in 0..RANKS {
             let cut = Cut { safe_point: 2, round: 0, edits: Self::edits(), awaited, obeyed: 0 };
             Self::add(&attempt, CutWriter::new(attempt.store.clone(), rank, cut));
         }
         attempt.runner.execute(attempt.record.epoch, Job::Sync).unwrap();
-        let [old, new] = [0, 1].map(|cuts| attempt.store.state().parts[&0].after(cuts)["table"][0].segment.clone());
+        let [old, new] = [0, 1].map(|cuts| attempt.store.state().parts[&0].after(cuts)["table"][0].data_file.clone());
         assert_ne!(old.id, new.id);
         Self { attempt, old, new }
     }
@@ -753,7 +753,7 @@ impl Voted {
 /// What a new launch finds in the last rank.
 fn resumed_table(dir: &Path) -> Vec<u8> {
     let extents = Attempt::begin(&folder_in(dir)).store.locate(RANKS - 1, false, "table", 0..1000).unwrap();
-    segment::read_all(&extents).unwrap()
+    data_file::read_all(&extents).unwrap()
 }
 
 #[test]
@@ -784,7 +784,7 @@ fn if_they_have_gone_on_it_replaces_no_whole_commit() {
 fn and_is_not_reported_if_it_replaces_a_damaged_one() {
     let dir = tempfile::tempdir().unwrap();
     let mut voted = Voted::new(dir.path(), false);
-    [&voted.old, &voted.new].into_iter().for_each(|segment| segment.file.shorten(10).unwrap());
+    [&voted.old, &voted.new].into_iter().for_each(|data_file| data_file.file.shorten(10).unwrap());
     assert!(matches!(voted.record(), Ok(Done::RecordedDamaged(2))));
 }
 
@@ -837,7 +837,9 @@ fn a_stock_follows_a_running_store_in_bounded_room_and_spares_the_fetch_its_byte
         assert_eq!(bytes.len() < BLOCK_BYTES, life_at_the_fetch == 5, "{} bytes", bytes.len());
         for (rank, content) in (0..).zip(&contents) {
             let streams = store.state().origin[&rank].clone();
-            assert!(streams.into_iter().map(|(name, it)| (name, segment::read_all(&it).unwrap())).eq(content.clone()));
+            assert!(
+                streams.into_iter().map(|(name, it)| (name, data_file::read_all(&it).unwrap())).eq(content.clone())
+            );
         }
         assert!(folder.list().unwrap().iter().all(|name| !name.starts_with("stock-")));
     }

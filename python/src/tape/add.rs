@@ -11,9 +11,9 @@ use pyo3::prelude::*;
 use super::given::Given;
 use super::{Values, indices, resolver};
 use crate::array::Array;
+use crate::borrows::StepBorrows;
 use crate::error::{abandon, ensure, in_python};
 use crate::keys::PyColumn;
-use crate::loans::Loans;
 use crate::number::{Kind, Number, with_number};
 use crate::parts::Lease;
 use crate::replay::parse_direction;
@@ -28,7 +28,7 @@ struct Typed<V> {
 
 trait AnyTape: Send + Sync {
     fn record(&self, world: &mut World, sends: Sends<'_>, weights: Option<&Array>, resolve: &Py<PyAny>) -> Result<()>;
-    fn finish(&self, world: &mut World, resolve: &Py<PyAny>, loans: &Loans) -> Result<()>;
+    fn finish(&self, world: &mut World, resolve: &Py<PyAny>, borrows: &StepBorrows) -> Result<()>;
     fn replay(
         &self,
         world: &mut World,
@@ -53,9 +53,9 @@ impl<V: Number> AnyTape for Typed<V> {
         self.tape.record(world, Sends { tags: &tags, ..sends }, resolve)
     }
 
-    fn finish(&self, world: &mut World, resolve: &Py<PyAny>, loans: &Loans) -> Result<()> {
+    fn finish(&self, world: &mut World, resolve: &Py<PyAny>, borrows: &StepBorrows) -> Result<()> {
         let mut resolve = resolver(resolve, self.words);
-        self.tape.finish(world, |keys, slots| resolve(keys, slots).map(|()| in_python(|py| loans.take_back(py))))
+        self.tape.finish(world, |keys, slots| resolve(keys, slots).map(|()| in_python(|py| borrows.take_back(py))))
     }
 
     fn replay(
@@ -164,7 +164,7 @@ impl PyAddTape {
     }
 
     fn finish(&self, py: Python<'_>, resolve: Py<PyAny>) -> PyResult<()> {
-        self.world.get().call(py, |world| self.tape.finish(world, &resolve, &self.world.get().loans))
+        self.world.get().call(py, |world| self.tape.finish(world, &resolve, &self.world.get().borrows))
     }
 
     #[pyo3(signature = (values, *, direction="forward", factors=None))]

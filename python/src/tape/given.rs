@@ -42,7 +42,7 @@ impl<'a> Given<'a> {
 
     /// Call it within a step.
     pub fn array(&self) -> &Array {
-        let fetch = |py: Python<'_>| self.world.loans.lend_to_read(py, || (self.check)(&self.fetch_copy(py)?));
+        let fetch = |py: Python<'_>| self.world.borrows.lend_to_read(py, || (self.check)(&self.fetch_copy(py)?));
         self.array.get_or_init(|| in_python(fetch))
     }
 

@@ -9,8 +9,8 @@ use zerocopy::IntoBytes;
 
 use super::key_rows;
 use crate::array::{self, Array};
+use crate::borrows::StepBorrows;
 use crate::error::{ensure, in_python};
-use crate::loans::Loans;
 use crate::number::Number;
 
 /// A call into numpy costs as much as some thousand pairs do, so blocks are far larger than the cache would want.
@@ -20,7 +20,7 @@ pub struct Methods<'a> {
     pub object: &'a Py<PyAny>,
     pub dtype: &'a Py<PyArrayDescr>,
     pub words: usize,
-    pub loans: &'a Loans,
+    pub borrows: &'a StepBorrows,
 }
 
 /// What a method is told before its values.
@@ -65,7 +65,7 @@ impl Methods<'_> {
                 sums.copy_from_slice(lent.readonly().as_slice()?);
             }
             drop(result);
-            self.loans.take_back(py)
+            self.borrows.take_back(py)
         });
         Ok(())
     }

@@ -201,7 +201,7 @@ pub unsafe extern "C" fn hf_add_tape_record(
     enter(world, |state| {
         let (hf_add_tape { tape, options }, &hf_sends { count, slots, keys, hashes, tags, shift }) =
             (one(tape, "tape")?, one(sends, "sends")?);
-        let _loan = state.world.keep_readable(&[slots.addr(), keys.addr(), hashes.addr(), tags.addr()]);
+        let _readable = state.world.keep_readable(&[slots.addr(), keys.addr(), hashes.addr(), tags.addr()]);
         let sends = Sends {
             slots: array(slots, count, "slots")?,
             keys: array(keys, count.saturating_mul(options.words), "keys")?,

@@ -296,7 +296,7 @@ pub unsafe extern "C" fn hf_pair_tape_record(
     enter(world, |state| {
         let (&hf_pair_tape { ref tape, words }, layer) = (one(tape, "tape")?, out(layer, "layer")?);
         let &hf_asks { shift, count, slots, keys, tags } = one(asks, "asks")?;
-        let _loan = state.world.keep_readable(&[shift.addr(), slots.addr(), keys.addr(), tags.addr()]);
+        let _readable = state.world.keep_readable(&[shift.addr(), slots.addr(), keys.addr(), tags.addr()]);
         let asks = Asks {
             shift: array(shift, words, "shift")?,
             slots: array(slots, count, "slots")?,

@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use zerocopy::IntoBytes;
 
-use super::loans::Loans;
+use super::arguments::Arguments;
 use super::moving::{Shape, Share, read_old_ranks};
 use super::{Declared, Part};
 use crate::bounds::MOVED_ONE_IN;
@@ -129,8 +129,8 @@ pub(super) trait Rows: Part {
 
     fn set_rows(&mut self, rows: usize) -> Result<()>;
 
-    /// See [`Loans::leave_behind`].
-    fn leave_loans_behind(&mut self, loans: &Loans) -> Result<()>;
+    /// See [`Arguments::leave_behind`].
+    fn leave_arguments_behind(&mut self, arguments: &Arguments) -> Result<()>;
 
     /// Gives the rows from `first` on the values of a new key.
     fn fill_from(&mut self, first: usize);
@@ -155,8 +155,8 @@ impl<T: Element + Send + Sync> Rows for Cells<T> {
         Ok(())
     }
 
-    fn leave_loans_behind(&mut self, loans: &Loans) -> Result<()> {
-        loans.leave_behind(&mut self.values)
+    fn leave_arguments_behind(&mut self, arguments: &Arguments) -> Result<()> {
+        arguments.leave_behind(&mut self.values)
     }
 
     fn fill_from(&mut self, first: usize) {

@@ -101,7 +101,7 @@ impl<T: Plain + Send> Declared<Buffer<T>> {
     pub fn try_resize(&self, len: usize) -> Result<()> {
         let mut values = self.try_write()?;
         if len != values.len() {
-            self.0.access.gate.loans.leave_behind(&mut values)?;
+            self.0.access.gate.arguments.leave_behind(&mut values)?;
         }
         values.resize(len, T::new_zeroed())
     }

@@ -6,9 +6,9 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError, Weak};
 
 use hashferry_control::env::TRUST_BUILDS;
 
+use super::arguments::Arguments;
 use super::column::Rows;
 use super::declared::Held;
-use super::loans::Loans;
 use super::{Part, SEE_PORTING, cannot_move};
 use crate::error::require;
 use crate::{Alarm, Error, Fields, Result};
@@ -55,7 +55,7 @@ pub(super) struct Gate {
     /// The parts are those of a checkpoint that is still to come, so they may hold any change already.
     pub is_before_checkpoint: Flag,
     scratch: Mutex<Vec<Weak<Held<dyn Rows>>>>,
-    pub loans: Loans,
+    pub arguments: Arguments,
     pub alarm: OnceLock<Alarm>,
 }
 

@@ -7,10 +7,10 @@ use std::sync::{Arc, RwLockReadGuard, RwLockWriteGuard, Weak};
 use xxhash_rust::xxh3::xxh3_64;
 use zerocopy::IntoBytes;
 
+use super::arguments::{Arguments, KeptReadable, offset_in};
 use super::column::{Rows, retain_rows};
 use super::declared::{Held, Lent};
 use super::gate::{Access, Role};
-use super::loans::{Loan, Loans, offset_in};
 use super::moving::{Shape, cannot_move};
 use super::section::with_own_rounds;
 use super::{Cells, Column, Declared, Part, Source, State};
@@ -134,8 +134,8 @@ impl Keys {
 
     /// [`World::keep_readable`], for a call that takes no world.
     #[doc(hidden)]
-    pub fn keep_readable(&self, addresses: &[usize]) -> Loan {
-        Loan::new(&self.part.0.access.gate, &self.budget, addresses)
+    pub fn keep_readable(&self, addresses: &[usize]) -> KeptReadable {
+        KeptReadable::new(&self.part.0.access.gate, &self.budget, addresses)
     }
 
     /// The owner hash of each key. It may be asked between steps too.
@@ -205,7 +205,7 @@ impl Keys {
         }
         let mut part = self.part.try_write()?;
         let old_words = part.table.keys().len();
-        let inserted = part.insert(keys, slots, self.loans(), address);
+        let inserted = part.insert(keys, slots, self.arguments(), address);
         inserted.and_then(|()| check(&part.table.keys()[old_words..])).inspect_err(|_| {
             slots.truncate(old_slots);
             part.take_back(old_words);
@@ -262,7 +262,7 @@ impl Keys {
         let words = self.words();
         part.with_unpinned_columns(|part, rows| {
             if is_kept.contains(&false) {
-                part.leave_loans_behind(rows, self.loans())?;
+                part.leave_arguments_behind(rows, self.arguments())?;
                 rows.iter_mut().for_each(|rows| rows.retain(is_kept));
                 part.table.remove_keys(|keys| retain_rows(keys, words, is_kept));
             }
@@ -276,7 +276,7 @@ impl Keys {
     /// Removes all keys, and empties the columns.
     pub fn clear(&self) -> Result<()> {
         self.part.try_write()?.with_unpinned_columns(|part, rows| {
-            part.leave_loans_behind(rows, self.loans())?;
+            part.leave_arguments_behind(rows, self.arguments())?;
             self.part.0.access.has_unrouted_keys.set(false);
             part.table = Table::new(&part.budget, part.shape.words);
             rows.iter_mut().try_for_each(|rows| rows.set_rows(0))
@@ -325,8 +325,8 @@ impl Keys {
         })
     }
 
-    fn loans(&self) -> &Loans {
-        &self.part.0.access.gate.loans
+    fn arguments(&self) -> &Arguments {
+        &self.part.0.access.gate.arguments
     }
 
     fn cells<T: Element + Send + Sync>(&self, name: &str, fill: &[T]) -> Result<Cells<T>> {
@@ -383,22 +383,28 @@ impl Deref for TableGuard<'_> {
 type Columns<'a, 'b> = &'a mut [RwLockWriteGuard<'b, dyn Rows>];
 
 impl KeysPart {
-    fn insert(&mut self, keys: &[u64], slots: &mut Buffer<u32>, loans: &Loans, address: &mut usize) -> Result<()> {
+    fn insert(
+        &mut self,
+        keys: &[u64],
+        slots: &mut Buffer<u32>,
+        arguments: &Arguments,
+        address: &mut usize,
+    ) -> Result<()> {
         let (old_len, old_slots) = (self.table.len(), slots.len());
         // Nothing may move unless a key is new.
-        if loans.lie_in(self.table.keys().as_bytes()) {
+        if arguments.lie_in(self.table.keys().as_bytes()) {
             self.table.find(keys, slots)?;
             if !slots[old_slots..].contains(&Table::ABSENT) {
                 return Ok(());
             }
             slots.truncate(old_slots);
-            self.leave_loans_behind(&mut [], loans)?;
+            self.leave_arguments_behind(&mut [], arguments)?;
         }
         self.table.insert(keys, slots)?;
         for column in self.columns.iter().filter(|_| self.table.len() > old_len).filter_map(Weak::upgrade) {
             let mut rows = column.write()?;
             let offset = offset_in(rows.bytes(), *address);
-            rows.leave_loans_behind(loans)?;
+            rows.leave_arguments_behind(arguments)?;
             rows.set_rows(self.table.len())?;
             *address = offset.map_or(*address, |offset| rows.bytes()[offset..].as_ptr().expose_provenance());
         }
@@ -413,10 +419,10 @@ impl KeysPart {
         change(self, &mut rows)
     }
 
-    fn leave_loans_behind(&mut self, columns: Columns<'_, '_>, loans: &Loans) -> Result<()> {
-        let mut outcome = columns.iter_mut().try_for_each(|rows| rows.leave_loans_behind(loans));
-        if outcome.is_ok() && loans.lie_in(self.table.keys().as_bytes()) {
-            self.table.remove_keys(|keys| outcome = loans.leave_behind(keys));
+    fn leave_arguments_behind(&mut self, columns: Columns<'_, '_>, arguments: &Arguments) -> Result<()> {
+        let mut outcome = columns.iter_mut().try_for_each(|rows| rows.leave_arguments_behind(arguments));
+        if outcome.is_ok() && arguments.lie_in(self.table.keys().as_bytes()) {
+            self.table.remove_keys(|keys| outcome = arguments.leave_behind(keys));
         }
         outcome
     }

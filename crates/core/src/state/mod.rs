@@ -5,12 +5,12 @@
 //! *arrives* at the place of the commit. Parts are read back there. The code that runs on the way cannot tell, since they
 //! open only within a step that starts no section, and such a step is either skipped or run whole.
 
+mod arguments;
 mod column;
 mod declared;
 mod fetching;
 mod gate;
 mod keys;
-mod loans;
 mod moving;
 mod part;
 mod place;
@@ -25,12 +25,12 @@ mod write;
 
 use std::sync::Arc;
 
+pub use self::arguments::KeptReadable;
 pub use self::column::{Cells, Column};
 pub use self::declared::{Declared, Source};
 pub use self::fetching::fetch_without_change;
 use self::gate::Gate;
 pub use self::keys::Keys;
-pub use self::loans::Loan;
 pub use self::moving::{cannot_move, read_old_ranks};
 pub use self::part::Part;
 use self::part::Parts;

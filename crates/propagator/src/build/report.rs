@@ -31,7 +31,7 @@ pub enum Keeping {
 
 /// What becomes of the memory that a block no longer needs, before its pairs are packed, which takes as much again.
 #[derive(Clone, Copy, PartialEq)]
-pub enum Spare {
+pub enum Leftover {
     Kept,
     Freed,
 }
@@ -71,9 +71,9 @@ impl Reporter {
         gates: &Gates<'_>,
         algebra: &mut dyn Algebra,
         sink: &mut Sink<'_>,
-        spare: Spare,
+        leftover: Leftover,
     ) -> Result<()> {
-        if block.pair_count == 0 { Ok(()) } else { report(self, block, gates, algebra, sink, spare) }
+        if block.pair_count == 0 { Ok(()) } else { report(self, block, gates, algebra, sink, leftover) }
     }
 
     pub fn age(&mut self) {
@@ -192,9 +192,9 @@ vectorized! {
         gates: &Gates<'a>,
         algebra: &mut dyn Algebra,
         sink: &mut Sink<'b>,
-        spare: Spare,
+        leftover: Leftover,
     ) -> Result<()> {
-        if spare == Spare::Freed {
+        if leftover == Leftover::Freed {
             block.free_search();
         }
         let threshold = gates.threshold;
@@ -202,7 +202,7 @@ vectorized! {
         block.first_orders.iter_mut().for_each(|first_order| *first_order = threshold.rounded_first_order(*first_order));
         settle(reporter, block, sink)?;
         add_made(reporter, block, gates, sink)?;
-        if spare == Spare::Freed {
+        if leftover == Leftover::Freed {
             reporter.listed.release();
         }
         sink.losses += block.losses;
@@ -215,7 +215,7 @@ vectorized! {
         if sink.keeping == Keeping::Files {
             give_notice(&mut reporter.worths, block, gates, algebra, sink)?;
         }
-        if spare == Spare::Freed {
+        if leftover == Leftover::Freed {
             block.free_all_but_pairs();
             reporter.worths.release();
         }

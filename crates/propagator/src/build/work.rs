@@ -14,7 +14,7 @@ use super::gates::Gates;
 use super::listed::Listed;
 use super::mapper::Mapper;
 use super::reach::HALVINGS;
-use super::report::{Reporter, Sink, Spare};
+use super::report::{Leftover, Reporter, Sink};
 use crate::Algebra;
 use crate::limits::{
     block_terms, class_limit, class_room, is_deep_and_narrow, is_lean, narrow_class_limit, pairs_per_term,
@@ -120,12 +120,12 @@ impl Work {
             }
             (taken, grown) = (taken + own.len(), grown + self.block.terms());
             largest = largest.max(self.largest_class(largest.max(bounds.aimed_terms >> HALVINGS))?);
-            let spare = if bounds.is_lean && self.is_swollen(bounds) { Spare::Freed } else { Spare::Kept };
-            if spare == Spare::Freed {
+            let leftover = if bounds.is_lean && self.is_swollen(bounds) { Leftover::Freed } else { Leftover::Kept };
+            if leftover == Leftover::Freed {
                 self.suspects.release();
             }
             self.additions.add(&self.block.new_terms);
-            self.reporter.report(&mut self.block, gates, algebra, sink, spare)?;
+            self.reporter.report(&mut self.block, gates, algebra, sink, leftover)?;
         }
         Ok(largest)
     }

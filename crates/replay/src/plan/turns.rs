@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use hashferry_core::{Budget, Reservation, Result};
-use hashferry_packed::tables::{Lanes, Tables, Xor};
+use hashferry_packed::tables::{PerPoint, Tables, Xor};
 use hashferry_packed::ways::Fork;
 
 use super::legs::Legs;
@@ -18,7 +18,7 @@ const TURNS_BYTES: usize = 288;
 const GATE_BYTES: usize = 32;
 
 /// A number for each gate and each point.
-pub type ByGate<const L: usize> = [Lanes<L>; STAGE_GATES];
+pub type ByGate<const L: usize> = [PerPoint<L>; STAGE_GATES];
 
 /// Some gates, with a sine and a cosine for each at each point.
 ///
@@ -57,12 +57,12 @@ impl Turns {
     }
 
     #[inline(always)]
-    pub fn cosines<const L: usize>(&self) -> &[Lanes<L>] {
+    pub fn cosines<const L: usize>(&self) -> &[PerPoint<L>] {
         self.cosines.as_chunks().0
     }
 
     #[inline(always)]
-    pub fn sin_cos<const L: usize>(&self, gate: usize) -> (Lanes<L>, Lanes<L>) {
+    pub fn sin_cos<const L: usize>(&self, gate: usize) -> (PerPoint<L>, PerPoint<L>) {
         (self.sines.as_chunks().0[gate], self.cosines()[gate])
     }
 

@@ -5,8 +5,8 @@ use hashferry_packed::bits::{SLACK, copy_at_least};
 use hashferry_packed::key;
 
 use super::draft::Draft;
+use super::output_runs::OutputRunMap;
 use super::parcel::{Context, check};
-use super::segments::SegmentMap;
 use crate::limits::STAGE_GATES;
 use crate::plan::block::{Block, Part};
 use crate::plan::groups::Groups;
@@ -19,7 +19,7 @@ pub struct Arranger {
     pub keys: Buffer<u8>,
     /// For each visit of the draft, its place in the block.
     pub places: Buffer<u32>,
-    segment_of: SegmentMap,
+    output_run_of: OutputRunMap,
     /// For each group, its number among the roots.
     numbers: Buffer<u32>,
 }
@@ -27,8 +27,8 @@ pub struct Arranger {
 impl Arranger {
     pub fn new(budget: &Budget) -> Self {
         let [order, places, numbers] = [(); 3].map(|()| Buffer::new(budget));
-        let (block, keys, segment_of) = (Block::new(budget), Buffer::new(budget), SegmentMap::new(budget));
-        Self { block, order, keys, places, segment_of, numbers }
+        let (block, keys, output_run_of) = (Block::new(budget), Buffer::new(budget), OutputRunMap::new(budget));
+        Self { block, order, keys, places, output_run_of, numbers }
     }
 
     pub fn release(&mut self) {
@@ -53,16 +53,16 @@ impl Arranger {
             let is_fed = (stage == 0) | (earlier != 0);
             *kind = 2 * u32::from(stays) + u32::from(is_fed != stays);
         }
-        let ((segments, counts), order) =
-            (self.segment_of.find(&draft.users, &mut self.places, ids)?, &mut self.order[..]);
+        let ((output_runs, counts), order) =
+            (self.output_run_of.find(&draft.users, &mut self.places, ids)?, &mut self.order[..]);
         self.block.parts.clear();
         let mut end = 0;
-        for segment in segments {
-            let counts = &mut counts.as_chunks_mut::<4>().0[segment.place];
+        for output_run in output_runs {
+            let counts = &mut counts.as_chunks_mut::<4>().0[output_run.place];
             let (start, fed, staying) = (end, counts[1] + counts[2], counts[2] + counts[3]);
             counts.iter_mut().for_each(|count| end += std::mem::replace(count, end));
             let made_first = counts[1] - start;
-            self.block.push_part(Part { stage: segment.stage, end, made_first, fed, staying, roots: 0, page: 0 })?;
+            self.block.push_part(Part { stage: output_run.stage, end, made_first, fed, staying, roots: 0, page: 0 })?;
         }
         for (place, visit) in self.places.iter_mut().zip(0..) {
             let next = &mut counts[*place as usize];

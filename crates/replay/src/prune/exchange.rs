@@ -4,7 +4,7 @@ use hashferry_core::engine::{PostedRoute, post_with};
 use hashferry_core::{Budget, Buffer, Error, PostOptions, Result, Route, World};
 use zerocopy::IntoBytes;
 
-use super::lane::{Counts, Inputs, Lane, LaneWriter, Widths};
+use super::lane::{Counts, Inputs, LaneWriter, RequestLane, Widths};
 use super::pressure::Pressures;
 use super::requests::{Request, Requests, User};
 use super::waiting::Waiting;
@@ -79,8 +79,8 @@ pub fn run(
         pressures.survey(report, delivery.sums(), delivery.maxima()[1]);
         pressures.hear(report, ids.rank, report.byte);
         delivery.read(|source, lane| {
-            let lane =
-                Lane::read(lane).ok_or_else(|| Error::Malformed(format!("rank {source} sent a malformed lane")))?;
+            let lane = RequestLane::read(lane)
+                .ok_or_else(|| Error::Malformed(format!("rank {source} sent a malformed lane")))?;
             pressures.hear(report, source, lane.report);
             let slots = lane.slots();
             route.arrive(source, slots.len());

@@ -124,7 +124,7 @@ impl LaneWriter<'_> {
     }
 }
 
-pub struct Lane<'a> {
+pub struct RequestLane<'a> {
     pub report: u8,
     widths: Widths,
     counts: Counts,
@@ -133,7 +133,7 @@ pub struct Lane<'a> {
     pub others: &'a [Request],
 }
 
-impl<'a> Lane<'a> {
+impl<'a> RequestLane<'a> {
     pub fn read(mut bytes: &'a [u8]) -> Option<Self> {
         let report = *bytes.split_off_first()?;
         let (slots, own) = (take_number(&mut bytes)?, take_number(&mut bytes)?);
@@ -199,7 +199,7 @@ mod tests {
             writer.own(later);
             writer.put(0, others.as_bytes());
 
-            let lane = Lane::read(&frame).unwrap();
+            let lane = RequestLane::read(&frame).unwrap();
             prop_assert_eq!(lane.report, 77);
             prop_assert!(lane.slots().eq(slots));
             prop_assert!(lane.own().eq(visits.iter().copied().zip(inputs.first_slot..=u32::MAX)));
@@ -209,7 +209,7 @@ mod tests {
         #[test]
         fn any_bytes_are_refused_or_hold_all_that_is_read(head in [0..255u8, 0..40u8, 0..5u8], rest in vec(any::<u8>(), 0..80)) {
             for bytes in [[&head, &rest[..]].concat(), rest] {
-                if let Some(lane) = Lane::read(&bytes) {
+                if let Some(lane) = RequestLane::read(&bytes) {
                     let counts = Counts { slots: Vec::from_iter(lane.slots()).len() as u32, own: lane.own().count() as u32 };
                     prop_assert!(lane.widths.bytes(counts) + size_of_val(lane.others) <= bytes.len());
                 }

@@ -5,7 +5,7 @@
 //! pass leaves.
 
 use hashferry_core::{Budget, Buffer, Direction, Result};
-use hashferry_packed::tables::Lanes;
+use hashferry_packed::tables::PerPoint;
 use multiversion::multiversion;
 use zerocopy::IntoBytes;
 
@@ -34,7 +34,7 @@ pub trait Factors<const L: usize> {
     fn of_ends<'a>(&'a self, block: &'a Block) -> impl ByEnd<L>;
 
     /// Those of the outputs, from each one's last pair until it is next used.
-    fn of_outputs<'a>(&'a self, block: &'a Block) -> impl Iterator<Item = Lanes<L>>;
+    fn of_outputs<'a>(&'a self, block: &'a Block) -> impl Iterator<Item = PerPoint<L>>;
 
     /// Those of the ends without any noise, in a pass that adds up its losses.
     fn cosines_of_ends<'a>(&'a self, block: &'a Block) -> impl ByEnd<L>;
@@ -43,7 +43,7 @@ pub trait Factors<const L: usize> {
     fn cosines_of_outputs<'a>(&'a self, block: &'a Block) -> impl ByEnd<L>;
 
     /// Adds the slopes of the cosines, given the flow of each end and then, in the last stretch, of each output.
-    fn add_slopes(&mut self, block: &Block, flows: &[Lanes<L>], gradient: &mut Slopes<'_, L>) -> Result<()>;
+    fn add_slopes(&mut self, block: &Block, flows: &[PerPoint<L>], gradient: &mut Slopes<'_, L>) -> Result<()>;
 }
 
 pub struct Scratch {
@@ -114,7 +114,7 @@ impl<const L: usize> Work<'_, L> {
 pub struct Stage<'a, const L: usize> {
     pub contents: Contents<'a>,
     /// The slots from the stage's first on.
-    pub inputs: &'a mut [Lanes<L>],
+    pub inputs: &'a mut [PerPoint<L>],
     pub users: Users<'a, L>,
     pub work: Work<'a, L>,
 }

@@ -4,7 +4,7 @@ use hashferry_core::{Budget, Buffer, Result};
 use hashferry_packed::columns::Column;
 use hashferry_packed::picked::Picked;
 use hashferry_packed::rounding::square_precisely;
-use hashferry_packed::tables::{Lanes, zip};
+use hashferry_packed::tables::{PerPoint, zip};
 
 use super::block::{self, Factors, Scratch, Stage};
 use super::rotate::ByEnd;
@@ -31,12 +31,12 @@ struct Entries {
 
 impl Entries {
     #[inline(always)]
-    fn cosines<const L: usize>(&self) -> &[Lanes<L>] {
+    fn cosines<const L: usize>(&self) -> &[PerPoint<L>] {
         (if self.cosines.is_empty() { &self.factors } else { &self.cosines }).as_chunks().0
     }
 
     #[cold]
-    fn damp<const L: usize>(&mut self, rates: &[Lanes<L>], least: Lanes<L>) {
+    fn damp<const L: usize>(&mut self, rates: &[PerPoint<L>], least: PerPoint<L>) {
         let len = self.factors.len() / L;
         for (place, own) in self.factors.iter_mut().enumerate() {
             let count = |angle: usize| self.counts[angle / 2 * len + place / L][angle % 2];
@@ -86,8 +86,8 @@ impl Counted {
     fn load_without_rates<const L: usize>(
         &mut self,
         table: &[u8],
-        mut cosines: [Lanes<L>; MOST_DISTINCT_ANGLES],
-        least: Lanes<L>,
+        mut cosines: [PerPoint<L>; MOST_DISTINCT_ANGLES],
+        least: PerPoint<L>,
     ) -> Result<()> {
         if !self.angles.iter().any(|angle| angle.is_rate()) {
             return Ok(());
@@ -100,7 +100,7 @@ impl Counted {
         })
     }
 
-    fn load<const L: usize>(&mut self, mut table: &[u8], cosines: &[Lanes<L>], least: Lanes<L>) -> Result<()> {
+    fn load<const L: usize>(&mut self, mut table: &[u8], cosines: &[PerPoint<L>], least: PerPoint<L>) -> Result<()> {
         for entries in &mut self.entries {
             entries.factors.clear();
             entries.counts.clear();
@@ -130,7 +130,7 @@ impl Counted {
     }
 
     /// Each angle's rate, at the points where one is negative. All else is 0.
-    fn opposed_rates<const L: usize>(&self, points: &[Point<'_>]) -> [Lanes<L>; MOST_DISTINCT_ANGLES] {
+    fn opposed_rates<const L: usize>(&self, points: &[Point<'_>]) -> [PerPoint<L>; MOST_DISTINCT_ANGLES] {
         let mut rates = [[0.0; L]; MOST_DISTINCT_ANGLES];
         for (lane, point) in points.iter().enumerate() {
             let own = || self.angles.iter().map(|&angle| if angle.is_rate() { point.radians()(angle) } else { 0.0 });
@@ -187,7 +187,7 @@ impl<const L: usize> Factors<L> for Loaded<'_> {
     }
 
     #[inline(always)]
-    fn of_outputs<'a>(&'a self, block: &'a Block) -> impl Iterator<Item = Lanes<L>> {
+    fn of_outputs<'a>(&'a self, block: &'a Block) -> impl Iterator<Item = PerPoint<L>> {
         Picked::new(&block.scaling[1], self.entries[1].factors.as_chunks().0).iter().copied()
     }
 
@@ -202,7 +202,7 @@ impl<const L: usize> Factors<L> for Loaded<'_> {
     }
 
     #[inline(always)]
-    fn add_slopes(&mut self, block: &Block, flows: &[Lanes<L>], gradient: &mut Slopes<'_, L>) -> Result<()> {
+    fn add_slopes(&mut self, block: &Block, flows: &[PerPoint<L>], gradient: &mut Slopes<'_, L>) -> Result<()> {
         let (mut sums, flows) = ([[0.0; L]; MOST_DISTINCT_ANGLES], <[_; 2]>::from(flows.split_at(block.ends.len())));
         for ((entries, numbers), flows) in self.entries.iter().zip(&block.scaling).zip(flows) {
             let (len, angles) = (entries.factors.len() / L, entries.used & self.turns.varied);
@@ -219,8 +219,8 @@ impl<const L: usize> Factors<L> for Loaded<'_> {
 
 /// For two angles, the sum of the flows, each times its count.
 #[inline(always)]
-fn weigh<const L: usize>(flows: &[Lanes<L>], counts: &Picked<'_, [f64; 2]>) -> Two<L> {
-    let weighed = |flow: Lanes<L>, &[first, second]: &[f64; 2]| Two([flow; 2]) * Two([[first; L], [second; L]]);
+fn weigh<const L: usize>(flows: &[PerPoint<L>], counts: &Picked<'_, [f64; 2]>) -> Two<L> {
+    let weighed = |flow: PerPoint<L>, &[first, second]: &[f64; 2]| Two([flow; 2]) * Two([[first; L], [second; L]]);
     // Four sums hide the latency of an addition.
     let ((rows, last), mut sums) = (flows.as_chunks::<4>(), [Two::ZERO; 4]);
     for (flows, counts) in rows.iter().zip(counts.chunks::<4>(0..flows.len())) {

@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 
 use hashferry_core::{Direction, Result, World, engine};
-use hashferry_packed::tables::Lanes;
+use hashferry_packed::tables::PerPoint;
 
 use super::meeting::Meeting;
 use crate::plan::{PlanReader, PlannedStage};
@@ -12,7 +12,7 @@ use crate::plan::{PlanReader, PlannedStage};
 pub struct Side<'a, const L: usize> {
     /// With the next that the pass will come to.
     pub stages: [PlannedStage; 2],
-    pub outputs: &'a mut [Lanes<L>],
+    pub outputs: &'a mut [PerPoint<L>],
 }
 
 /// The round of one stage, one way. The inputs begin at a `first` slot.
@@ -20,7 +20,7 @@ pub fn alone<const L: usize>(
     world: &mut World,
     reader: &mut PlanReader,
     (Side { stages, outputs }, direction): (Side<'_, L>, Direction),
-    (first, inputs): (usize, &mut [Lanes<L>]),
+    (first, inputs): (usize, &mut [PerPoint<L>]),
 ) -> Result<()> {
     let (first_from, first_to) = if direction == Direction::Forward { (0, first) } else { (first, 0) };
     let (from, to) = if direction == Direction::Forward { (outputs, inputs) } else { (inputs, outputs) };
@@ -55,7 +55,7 @@ pub fn together<const L: usize>(
     world: &mut World,
     [forward, backward]: &mut [PlanReader; 2],
     [ahead, behind]: [Side<'_, L>; 2],
-    (inputs, meeting): (&mut [Lanes<L>], &mut Meeting),
+    (inputs, meeting): (&mut [PerPoint<L>], &mut Meeting),
 ) -> Result<()> {
     let Meeting { halves, straddling, layers, .. } = meeting;
     let label = u64::from(ahead.stages[0].end_gate) + u64::from(behind.stages[0].end_gate) + 1;

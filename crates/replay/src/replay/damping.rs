@@ -6,7 +6,7 @@ use hashferry_core::{Budget, Buffer, Result};
 use hashferry_packed::columns::Column;
 use hashferry_packed::picked::Picked;
 use hashferry_packed::rounding::add_compensated;
-use hashferry_packed::tables::{Lanes, zip};
+use hashferry_packed::tables::{PerPoint, zip};
 use multiversion::multiversion;
 
 use super::rotate::ByEnd;
@@ -62,7 +62,7 @@ impl Damping {
     }
 
     /// The size under which each point's numbers become 0. None do where negative rates could make them count again.
-    pub fn least<const L: usize>(&self) -> Lanes<L> {
+    pub fn least<const L: usize>(&self) -> PerPoint<L> {
         *self.least.first_chunk().expect("it was moved to the points")
     }
 
@@ -99,13 +99,13 @@ impl Damping {
 
     /// Those of some pairs' ends, unless no end has noise.
     #[inline(always)]
-    pub fn of_ends<const L: usize>(&self, pairs: &Range<usize>) -> Option<&[Lanes<L>]> {
+    pub fn of_ends<const L: usize>(&self, pairs: &Range<usize>) -> Option<&[PerPoint<L>]> {
         (!self.factors[0].is_empty()).then(|| &self.factors[0].as_chunks().0[2 * pairs.start..])
     }
 
     /// Scales the outputs' values, or their adjoints.
     #[inline(always)]
-    pub fn scale_outputs<const L: usize>(&self, numbers: &mut [Lanes<L>]) {
+    pub fn scale_outputs<const L: usize>(&self, numbers: &mut [PerPoint<L>]) {
         let least = self.least();
         for (number, &factor) in numbers.iter_mut().zip(self.factors[1].as_chunks().0) {
             *number = rounded(times(*number, factor), least);
@@ -114,7 +114,12 @@ impl Damping {
 
     /// Adds the slopes of the rates, given the flows of some pairs' ends and then, after the last pairs, of the outputs.
     #[inline(always)]
-    pub fn add_slopes<const L: usize>(&self, pairs: &Range<usize>, flows: &[Lanes<L>], gradient: &mut Slopes<'_, L>) {
+    pub fn add_slopes<const L: usize>(
+        &self,
+        pairs: &Range<usize>,
+        flows: &[PerPoint<L>],
+        gradient: &mut Slopes<'_, L>,
+    ) {
         for Sums { kind, entries: [ends, outputs], numbers, .. } in &self.sums {
             let (Some(index), (of_ends, of_outputs)) = (*kind, flows.split_at(2 * pairs.len())) else { continue };
             let ends = ends.get(2 * pairs.start..).unwrap_or_default();
@@ -166,12 +171,12 @@ fn load<const L: usize>(damping: &mut Damping, mut rates: &[u8]) -> Result<()> {
 
 /// The sum of the flows, each times the number of its entry. Those that have none count as 0.
 #[inline(never)]
-fn weigh<const L: usize>(flows: &[Lanes<L>], entries: &[u32], numbers: &[f64]) -> Lanes<L> {
+fn weigh<const L: usize>(flows: &[PerPoint<L>], entries: &[u32], numbers: &[f64]) -> PerPoint<L> {
     // Four sums hide the latency of an addition.
     let (mut sums, count) = ([[0.0; L]; 4], flows.len().min(entries.len()));
     let ((flows, last_flows), (entries, last_entries)) =
         (flows[..count].as_chunks::<4>(), entries[..count].as_chunks::<4>());
-    let mut add = |flows: &[Lanes<L>], entries: &[u32]| {
+    let mut add = |flows: &[PerPoint<L>], entries: &[u32]| {
         for (sum, (&flow, &entry)) in sums.iter_mut().zip(flows.iter().zip(entries)) {
             *sum = zip(*sum, times(flow, [numbers[entry as usize]; L]), |sum, more| sum + more);
         }

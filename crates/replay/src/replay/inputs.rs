@@ -3,7 +3,7 @@
 
 use hashferry_core::engine::{self, LazyArray};
 use hashferry_core::{Budget, Result, World};
-use hashferry_packed::tables::Lanes;
+use hashferry_packed::tables::PerPoint;
 
 use crate::plan::Plan;
 
@@ -36,7 +36,7 @@ impl Inputs {
         self.array.restore(engine::commits_mut(world))
     }
 
-    pub fn all<const L: usize>(&mut self, world: &mut World) -> Result<&mut [Lanes<L>]> {
+    pub fn all<const L: usize>(&mut self, world: &mut World) -> Result<&mut [PerPoint<L>]> {
         Ok(self.array.get_mut(engine::commits_mut(world), 0..self.slots * L)?.as_chunks_mut().0)
     }
 
@@ -46,7 +46,7 @@ impl Inputs {
         world: &mut World,
         plan: &Plan,
         stage: usize,
-    ) -> Result<(usize, &mut [Lanes<L>])> {
+    ) -> Result<(usize, &mut [PerPoint<L>])> {
         let end_of = |number| if number < plan.stages.len() { plan.inputs_through(plan.stage(number)) } else { 0 };
         let (first, end) = self.reach.map_or((0, self.slots), |reach| (end_of(stage + reach + 1), end_of(stage)));
         Ok((first, self.array.get_mut(engine::commits_mut(world), first * L..end * L)?.as_chunks_mut().0))

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use hashferry_core::{Budget, Buffer, Result};
-use hashferry_packed::tables::{Join, Lanes, Product, Xor, sum_by_gate, zip};
+use hashferry_packed::tables::{Join, PerPoint, Product, Xor, sum_by_gate, zip};
 use hashferry_packed::ways::Fork;
 use multiversion::multiversion;
 
@@ -46,7 +46,7 @@ struct Arrays {
 
 impl Arrays {
     #[inline(always)]
-    fn cosines<const L: usize>(&self) -> &[Lanes<L>] {
+    fn cosines<const L: usize>(&self) -> &[PerPoint<L>] {
         self.cosines.as_ref().unwrap_or(&self.factors).as_chunks().0
     }
 
@@ -142,7 +142,7 @@ impl Keyed {
         let (turns, band_end) = (self.cache.get(course, number)?, self.far_stage(band_end, course.last));
         self.shifts.resize(turns.window.len())?;
         self.shifts.unpack(stage.contents.table);
-        let cosines = |turns: &Turns, entries: &mut [Lanes<L>]| entries.copy_from_slice(turns.cosines());
+        let cosines = |turns: &Turns, entries: &mut [PerPoint<L>]| entries.copy_from_slice(turns.cosines());
         let lookups = Lookups::new(course, &mut self.cache, &self.shifts, (number, turns.clone()), cosines);
         let mut loaded = Loaded {
             needs_cosines: stage.work.losses.is_some() && self.arrays.cosines.is_some(),
@@ -220,11 +220,11 @@ struct Loaded<'a, const L: usize, F> {
     stage: usize,
     band_end: usize,
     kept: Kept,
-    least: Lanes<L>,
+    least: PerPoint<L>,
     needs_cosines: bool,
 }
 
-impl<const L: usize, F: Fn(&Turns, &mut [Lanes<L>])> Loaded<'_, L, F> {
+impl<const L: usize, F: Fn(&Turns, &mut [PerPoint<L>])> Loaded<'_, L, F> {
     /// Sets the factors of a block whose groups are loaded.
     #[inline(always)]
     fn multiply<const WITHOUT_NOISE: bool>(&mut self, block: &Block) -> Result<()> {
@@ -287,7 +287,7 @@ impl<const L: usize, F: Fn(&Turns, &mut [Lanes<L>])> Loaded<'_, L, F> {
     }
 }
 
-impl<const L: usize, F: Fn(&Turns, &mut [Lanes<L>])> Factors<L> for Loaded<'_, L, F> {
+impl<const L: usize, F: Fn(&Turns, &mut [PerPoint<L>])> Factors<L> for Loaded<'_, L, F> {
     /// Its paths need them all.
     fn stretch_pairs(pairs: usize) -> usize {
         pairs
@@ -309,7 +309,7 @@ impl<const L: usize, F: Fn(&Turns, &mut [Lanes<L>])> Factors<L> for Loaded<'_, L
     }
 
     #[inline(always)]
-    fn of_outputs<'a>(&'a self, block: &'a Block) -> impl Iterator<Item = Lanes<L>> {
+    fn of_outputs<'a>(&'a self, block: &'a Block) -> impl Iterator<Item = PerPoint<L>> {
         self.arrays.factors.as_chunks().0[block.ends.len()..].iter().copied()
     }
 
@@ -324,7 +324,7 @@ impl<const L: usize, F: Fn(&Turns, &mut [Lanes<L>])> Factors<L> for Loaded<'_, L
     }
 
     #[inline(always)]
-    fn add_slopes(&mut self, block: &Block, flows: &[Lanes<L>], gradient: &mut Slopes<'_, L>) -> Result<()> {
+    fn add_slopes(&mut self, block: &Block, flows: &[PerPoint<L>], gradient: &mut Slopes<'_, L>) -> Result<()> {
         let (Arrays { groups, masks, waits, by_root, far_flows, .. }, own) =
             (&mut *self.arrays, self.lookups.turns(self.stage)?);
         add_flows(&own, masks, flows, gradient);
@@ -390,7 +390,7 @@ fn leave_out_channels(turns: &Turns, masks: &mut [u64]) {
 enum Sink<'a, 'b, const L: usize> {
     Slopes(&'a mut Slopes<'b, L>),
     /// A sum for each gate, which becomes a slope when its band is [left](Waiting::leave), and again after each earlier band.
-    ByGate(&'a mut [Lanes<L>]),
+    ByGate(&'a mut [PerPoint<L>]),
 }
 
 impl<'a, 'b, const L: usize> Sink<'a, 'b, L> {
@@ -403,7 +403,7 @@ impl<'a, 'b, const L: usize> Sink<'a, 'b, L> {
     }
 
     #[inline(always)]
-    fn add(&mut self, turns: &Turns, masks: &[u64], flows: &[Lanes<L>]) {
+    fn add(&mut self, turns: &Turns, masks: &[u64], flows: &[PerPoint<L>]) {
         match self {
             Self::Slopes(gradient) => add_flows(turns, masks, flows, gradient),
             Self::ByGate(_) if turns.varied == 0 => {}
@@ -418,7 +418,7 @@ impl<'a, 'b, const L: usize> Sink<'a, 'b, L> {
 
 /// Adds the slopes of the cosines in the first masks.
 #[inline(always)]
-fn add_flows<const L: usize>(turns: &Turns, masks: &[u64], flows: &[Lanes<L>], gradient: &mut Slopes<'_, L>) {
+fn add_flows<const L: usize>(turns: &Turns, masks: &[u64], flows: &[PerPoint<L>], gradient: &mut Slopes<'_, L>) {
     if turns.varied == 0 {
         return;
     }

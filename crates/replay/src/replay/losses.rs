@@ -8,7 +8,7 @@
 
 use hashferry_core::{Budget, Buffer, Result, Save, World};
 use hashferry_packed::bits::set_bits;
-use hashferry_packed::tables::{Lanes, zip};
+use hashferry_packed::tables::{PerPoint, zip};
 use hashferry_packed::ways::Fork;
 use multiversion::multiversion;
 use serde::{Deserialize, Serialize};
@@ -107,7 +107,7 @@ impl Losses {
 
     /// Takes the block's next scalings. `values` are from before them, and are left as they were.
     #[inline(never)]
-    pub(super) fn show<const L: usize>(&mut self, values: &mut [Lanes<L>], cosines: &impl ByEnd<L>) -> Result<()> {
+    pub(super) fn show<const L: usize>(&mut self, values: &mut [PerPoint<L>], cosines: &impl ByEnd<L>) -> Result<()> {
         let Self { state, set_aside, next_scaling } = self;
         let (Tally { measure, place, own, .. }, first) =
             (state.tally.as_mut().expect("the pass measures"), *next_scaling);
@@ -136,7 +136,7 @@ impl Losses {
 
     /// Ends that block, given its inputs and what has become of all its visits.
     #[inline(never)]
-    pub(super) fn close_block<const L: usize>(&mut self, inputs: &[Lanes<L>], visits: &[Lanes<L>]) {
+    pub(super) fn close_block<const L: usize>(&mut self, inputs: &[PerPoint<L>], visits: &[PerPoint<L>]) {
         let tally = self.state.tally.as_mut().expect("the pass measures");
         if Fork::LossesByNorms.take(tally.measure.by_norms) {
             let lost = zip(squares(inputs), squares(visits), |before, after| before - after);
@@ -183,7 +183,7 @@ impl Losses {
 }
 
 #[inline(always)]
-fn loss<const L: usize>(value: Lanes<L>, cosine: Lanes<L>) -> Lanes<L> {
+fn loss<const L: usize>(value: PerPoint<L>, cosine: PerPoint<L>) -> PerPoint<L> {
     zip(value, cosine, |value, cosine| value * value * (1.0 - cosine * cosine))
 }
 
@@ -198,7 +198,7 @@ fn crowding(set_aside: &Gaps) -> f64 {
 #[inline(never)]
 fn each_over<const L: usize, F: ByEnd<L>>(
     bar: f64,
-    values: &[Lanes<L>],
+    values: &[PerPoint<L>],
     cosines: &F,
     visit: &mut dyn FnMut(usize, f64) -> Result<()>,
 ) -> Result<()> {
@@ -216,7 +216,7 @@ fn each_over<const L: usize, F: ByEnd<L>>(
 
 #[multiversion(targets("x86_64+avx512f+avx512vl+avx512dq", "x86_64+avx2"))]
 #[inline(never)]
-fn sum<const L: usize, F: ByEnd<L>>(values: &[Lanes<L>], cosines: &F) -> Lanes<L> {
+fn sum<const L: usize, F: ByEnd<L>>(values: &[PerPoint<L>], cosines: &F) -> PerPoint<L> {
     let ((rows, last), mut sums) = (values.as_chunks::<SUMS>(), [[0.0; L]; SUMS]);
     for (values, cosines) in rows.iter().zip(cosines.at::<SUMS>(0..values.len())) {
         for index in 0..SUMS {
@@ -230,7 +230,7 @@ fn sum<const L: usize, F: ByEnd<L>>(values: &[Lanes<L>], cosines: &F) -> Lanes<L
 
 #[multiversion(targets("x86_64+avx512f+avx512vl+avx512dq", "x86_64+avx2"))]
 #[inline(never)]
-fn squares<const L: usize>(values: &[Lanes<L>]) -> Lanes<L> {
+fn squares<const L: usize>(values: &[PerPoint<L>]) -> PerPoint<L> {
     let ((rows, last), mut sums) = (values.as_chunks::<{ 2 * SUMS }>(), [[0.0; L]; 2 * SUMS]);
     for values in rows {
         sums.iter_mut().zip(values).for_each(|(sum, &value)| *sum = plus(*sum, times(value, value)));
@@ -239,6 +239,6 @@ fn squares<const L: usize>(values: &[Lanes<L>]) -> Lanes<L> {
 }
 
 #[inline(always)]
-fn plus<const L: usize>(a: Lanes<L>, b: Lanes<L>) -> Lanes<L> {
+fn plus<const L: usize>(a: PerPoint<L>, b: PerPoint<L>) -> PerPoint<L> {
     zip(a, b, |a, b| a + b)
 }

@@ -10,7 +10,7 @@
 
 use hashferry_core::engine::OpposedLayers;
 use hashferry_core::{Buffer, Result, Save, World};
-use hashferry_packed::tables::Lanes;
+use hashferry_packed::tables::PerPoint;
 
 use super::saving::refill;
 use crate::plan::Halves;
@@ -36,13 +36,13 @@ impl Straddling {
         self.starts.push(self.slots.len() as u32)
     }
 
-    pub fn hold<const L: usize>(&mut self, slots: &[u32], values: &[Lanes<L>]) -> Result<()> {
+    pub fn hold<const L: usize>(&mut self, slots: &[u32], values: &[PerPoint<L>]) -> Result<()> {
         self.slots.extend_from_slice(slots)?;
         self.numbers.extend_from_slice(values.as_flattened())
     }
 
     /// For when the passes meet.
-    pub fn swap<const L: usize>(&mut self, inputs: &mut [Lanes<L>]) {
+    pub fn swap<const L: usize>(&mut self, inputs: &mut [PerPoint<L>]) {
         for (&slot, number) in self.slots.iter().zip(self.numbers.as_chunks_mut().0) {
             std::mem::swap(&mut inputs[slot as usize], number);
         }
@@ -56,7 +56,7 @@ impl Straddling {
         self.starts.truncate(last);
     }
 
-    pub fn take<const L: usize>(&mut self, count: usize) -> &[Lanes<L>] {
+    pub fn take<const L: usize>(&mut self, count: usize) -> &[PerPoint<L>] {
         self.next += count;
         &self.numbers.as_chunks().0[self.next - count..self.next]
     }
@@ -97,8 +97,8 @@ impl Meeting {
         &mut self,
         world: &mut World,
         route: &[u8],
-        adjoints: &[Lanes<L>],
-        inputs: &mut [Lanes<L>],
+        adjoints: &[PerPoint<L>],
+        inputs: &mut [PerPoint<L>],
     ) -> Result<()> {
         let mut adjoints = adjoints.iter();
         self.layers.each_target(world, route, &mut |entries| {
@@ -112,8 +112,8 @@ impl Meeting {
         &mut self,
         world: &mut World,
         route: &[u8],
-        adjoints: &mut [Lanes<L>],
-        inputs: &[Lanes<L>],
+        adjoints: &mut [PerPoint<L>],
+        inputs: &[PerPoint<L>],
     ) -> Result<()> {
         let mut adjoints = adjoints.iter_mut();
         self.layers.each_target(world, route, &mut |entries| {

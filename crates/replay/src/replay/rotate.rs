@@ -8,7 +8,7 @@ use std::ops::Range;
 use hashferry_core::prefetch;
 use hashferry_packed::picked::Picked;
 use hashferry_packed::picked::avx::Avx;
-use hashferry_packed::tables::Lanes;
+use hashferry_packed::tables::PerPoint;
 use multiversion::multiversion;
 use multiversion::target::target_cfg_f;
 
@@ -20,25 +20,25 @@ use crate::plan::turns::Turns;
 /// A number for each end of a block's pairs, or for each of its outputs.
 pub trait ByEnd<const L: usize> {
     /// Some of them, `N` at a time. Any that are left over are left out.
-    fn at<const N: usize>(&self, places: Range<usize>) -> impl ExactSizeIterator<Item = [Lanes<L>; N]>;
+    fn at<const N: usize>(&self, places: Range<usize>) -> impl ExactSizeIterator<Item = [PerPoint<L>; N]>;
 
     /// Those of some pairs.
     #[inline(always)]
-    fn of<const N: usize>(&self, pairs: Range<usize>) -> impl ExactSizeIterator<Item = [Lanes<L>; N]> {
+    fn of<const N: usize>(&self, pairs: Range<usize>) -> impl ExactSizeIterator<Item = [PerPoint<L>; N]> {
         self.at(ends_of(&pairs))
     }
 }
 
-impl<const L: usize> ByEnd<L> for &[Lanes<L>] {
+impl<const L: usize> ByEnd<L> for &[PerPoint<L>] {
     #[inline(always)]
-    fn at<const N: usize>(&self, places: Range<usize>) -> impl ExactSizeIterator<Item = [Lanes<L>; N]> {
+    fn at<const N: usize>(&self, places: Range<usize>) -> impl ExactSizeIterator<Item = [PerPoint<L>; N]> {
         self[places].as_chunks().0.iter().copied()
     }
 }
 
-impl<const L: usize> ByEnd<L> for Picked<'_, Lanes<L>> {
+impl<const L: usize> ByEnd<L> for Picked<'_, PerPoint<L>> {
     #[inline(always)]
-    fn at<const N: usize>(&self, places: Range<usize>) -> impl ExactSizeIterator<Item = [Lanes<L>; N]> {
+    fn at<const N: usize>(&self, places: Range<usize>) -> impl ExactSizeIterator<Item = [PerPoint<L>; N]> {
         self.chunks::<N>(places).map(
             #[inline(always)]
             |ends| std::array::from_fn(|end| *ends[end]),
@@ -51,7 +51,7 @@ pub struct Pairs<'a, const L: usize, F> {
     pub block: &'a Block,
     pub turns: &'a Turns,
     /// Smaller numbers become 0.
-    pub least: Lanes<L>,
+    pub least: PerPoint<L>,
     /// What scales each end since its pair before.
     pub factors: F,
 }
@@ -60,7 +60,7 @@ pub struct Pairs<'a, const L: usize, F> {
 #[derive(Clone, Copy)]
 pub struct Ahead<'a, const L: usize> {
     /// The slots of the outputs that stay lie all over these.
-    pub later: &'a [Lanes<L>],
+    pub later: &'a [PerPoint<L>],
     /// Where the next block's inputs start, and where its bytes most likely do.
     pub streams: [&'a [u8]; 2],
 }
@@ -73,8 +73,8 @@ const STREAM_BYTES: usize = 16;
 #[inline(always)]
 pub fn go_forward<const L: usize, F: ByEnd<L>>(
     pairs: Pairs<'_, L, F>,
-    values: &mut [Lanes<L>],
-    (of_ends, with_factors): (&mut [Lanes<L>], bool),
+    values: &mut [PerPoint<L>],
+    (of_ends, with_factors): (&mut [PerPoint<L>], bool),
     ahead: Ahead<'_, L>,
 ) {
     // A choice within the loop makes the compiler fetch the values with a slow gather.
@@ -88,8 +88,8 @@ pub fn go_forward<const L: usize, F: ByEnd<L>>(
 #[inline(never)]
 fn forward<'a, 'b, const L: usize, const WITH_FACTORS: bool, F: ByEnd<L>>(
     pairs: Pairs<'a, L, F>,
-    values: &mut [Lanes<L>],
-    of_ends: &mut [Lanes<L>],
+    values: &mut [PerPoint<L>],
+    of_ends: &mut [PerPoint<L>],
     ahead: Ahead<'b, L>,
 ) {
     let (Pairs { block, turns, least, factors }, Ahead { later, streams }, avx) =
@@ -125,7 +125,7 @@ fn forward<'a, 'b, const L: usize, const WITH_FACTORS: bool, F: ByEnd<L>>(
 
 /// Gives the ends' values the factors that [`forward`] has left out of them.
 #[inline(never)]
-pub fn scale<const L: usize>(of_ends: &mut [Lanes<L>], factors: &impl ByEnd<L>, least: Lanes<L>) {
+pub fn scale<const L: usize>(of_ends: &mut [PerPoint<L>], factors: &impl ByEnd<L>, least: PerPoint<L>) {
     let factors = factors.at(0..of_ends.len());
     of_ends.iter_mut().zip(factors).for_each(|(value, [factor])| *value = rounded(times(*value, factor), least));
 }
@@ -136,8 +136,8 @@ pub fn scale<const L: usize>(of_ends: &mut [Lanes<L>], factors: &impl ByEnd<L>, 
 #[inline(never)]
 pub fn backward<'a, 'b, const L: usize, F: ByEnd<L>>(
     pairs: Pairs<'a, L, F>,
-    adjoints: &mut [Lanes<L>],
-    of_ends: &mut [Lanes<L>],
+    adjoints: &mut [PerPoint<L>],
+    of_ends: &mut [PerPoint<L>],
     mut slopes: Option<&mut Slopes<'b, L>>,
 ) {
     let (Pairs { block, turns, least, factors }, avx) =
@@ -168,27 +168,27 @@ pub fn backward<'a, 'b, const L: usize, F: ByEnd<L>>(
     }
 }
 
-type Cells<'a, const L: usize> = [&'a Cell<Lanes<L>>; 4];
+type Cells<'a, const L: usize> = [&'a Cell<PerPoint<L>>; 4];
 
 /// The ends and the factors of a run's last pair, twice over, if that has no other to go with.
 #[inline(always)]
 fn odd_pair<'a, const L: usize>(
-    numbers: &Picked<'a, Cell<Lanes<L>>>,
+    numbers: &Picked<'a, Cell<PerPoint<L>>>,
     factors: &impl ByEnd<L>,
     run: Range<usize>,
-) -> Option<(Cells<'a, L>, [Lanes<L>; 4])> {
+) -> Option<(Cells<'a, L>, [PerPoint<L>; 4])> {
     let odd = run.end - run.len() % 2..run.end;
     let ([from, to], [of_from, of_to]) = (numbers.chunks(ends_of(&odd)).next()?, factors.of(odd).next()?);
     Some(([from, to, from, to], [of_from, of_to, of_from, of_to]))
 }
 
 #[inline(always)]
-fn four<const L: usize>([a, b, c, d]: [Lanes<L>; 4], avx: Option<Avx>) -> Four<L> {
+fn four<const L: usize>([a, b, c, d]: [PerPoint<L>; 4], avx: Option<Avx>) -> Four<L> {
     Four([Two([a, b]), Two([c, d])], avx)
 }
 
 #[inline(always)]
-fn lanes<const L: usize>(Four([Two([a, b]), Two([c, d])], _): Four<L>) -> [Lanes<L>; 4] {
+fn lanes<const L: usize>(Four([Two([a, b]), Two([c, d])], _): Four<L>) -> [PerPoint<L>; 4] {
     [a, b, c, d]
 }
 

@@ -8,7 +8,7 @@ use std::ops::Range;
 use hashferry_core::Result;
 use hashferry_packed::bits::set_bits;
 use hashferry_packed::rounding::add_compensated;
-use hashferry_packed::tables::{Lanes, zip};
+use hashferry_packed::tables::{PerPoint, zip};
 
 use crate::Circuit;
 use crate::limits::{BAND_GATES, WHOLE_PARAMETERS};
@@ -39,9 +39,9 @@ pub fn band(plan: &Plan, stage: usize) -> Range<usize> {
 
 /// A rank's sums of slopes.
 pub struct Slopes<'a, const L: usize> {
-    pub sums: &'a mut [Lanes<L>],
+    pub sums: &'a mut [PerPoint<L>],
     /// What each has rounded away.
-    pub lost: &'a mut [Lanes<L>],
+    pub lost: &'a mut [PerPoint<L>],
     /// The gate of the first sum, unless the sums are by parameter. A plan with counts has an angle in place of a gate.
     pub first_gate: Option<usize>,
 }
@@ -49,7 +49,7 @@ pub struct Slopes<'a, const L: usize> {
 impl<const L: usize> Slopes<'_, L> {
     /// Adds a slope by a gate's angle.
     #[inline(always)]
-    pub fn add(&mut self, turns: &Turns, gate: usize, slope: Lanes<L>) {
+    pub fn add(&mut self, turns: &Turns, gate: usize, slope: PerPoint<L>) {
         if let Some((index, scale)) = turns.window.angles[gate].parameter() {
             let place = self.first_gate.map_or(index as usize, |first| turns.first_gate - first + gate);
             add_compensated(&mut self.sums[place], &mut self.lost[place], slope.map(|slope| scale * slope));
@@ -58,7 +58,7 @@ impl<const L: usize> Slopes<'_, L> {
 
     /// Adds the slopes of the flows through some gates' cosines.
     #[inline(always)]
-    pub fn add_flows(&mut self, turns: &Turns, gates: u64, flows: &[Lanes<L>]) {
+    pub fn add_flows(&mut self, turns: &Turns, gates: u64, flows: &[PerPoint<L>]) {
         for gate in set_bits(gates) {
             let (sin, cos) = turns.sin_cos(gate);
             let falls =

@@ -1,7 +1,7 @@
 //! The values of the observable's terms. The backward pass ends with them, as the adjoints in the slots of stage 0.
 
 use hashferry_core::{Budget, Buffer, Result, World};
-use hashferry_packed::tables::Lanes;
+use hashferry_packed::tables::PerPoint;
 use hashferry_packed::ways::Fork;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
@@ -71,8 +71,8 @@ impl TermValues {
         &mut self,
         world: &mut World,
         circuit: &Circuit,
-        (first_slot, adjoints): (usize, &mut [Lanes<L>]),
-        add: &mut dyn FnMut(u64, &Lanes<L>),
+        (first_slot, adjoints): (usize, &mut [PerPoint<L>]),
+        add: &mut dyn FnMut(u64, &PerPoint<L>),
     ) -> Result<()> {
         let (mut seeded, count, unit) = (self.seeded.iter().peekable(), circuit.term_values(), circuit.unit());
         Fork::SeveralReductions.take(count > TOGETHER);

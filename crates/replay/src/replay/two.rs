@@ -4,22 +4,22 @@
 use std::ops::{Add, Mul, Sub};
 
 use hashferry_packed::picked::avx::Avx;
-use hashferry_packed::tables::{Lanes, zip};
+use hashferry_packed::tables::{PerPoint, zip};
 use wide::f64x2;
 
 #[inline(always)]
-pub fn times<const L: usize>(a: Lanes<L>, b: Lanes<L>) -> Lanes<L> {
+pub fn times<const L: usize>(a: PerPoint<L>, b: PerPoint<L>) -> PerPoint<L> {
     zip(a, b, |a, b| a * b)
 }
 
 /// Rounds what is smaller than `least` to 0, before it can turn into a slow denormal.
 #[inline(always)]
-pub fn rounded<const L: usize>(lanes: Lanes<L>, least: Lanes<L>) -> Lanes<L> {
+pub fn rounded<const L: usize>(lanes: PerPoint<L>, least: PerPoint<L>) -> PerPoint<L> {
     zip(lanes, least, |number, least| if number.abs() < least { 0.0 } else { number })
 }
 
 #[derive(Clone, Copy)]
-pub struct Two<const L: usize>(pub [Lanes<L>; 2]);
+pub struct Two<const L: usize>(pub [PerPoint<L>; 2]);
 
 impl<const L: usize> Two<L> {
     pub const ZERO: Self = Self([[0.0; L]; 2]);
@@ -41,7 +41,7 @@ impl<const L: usize> Two<L> {
     }
 
     #[inline(always)]
-    pub fn rounded(self, least: Lanes<L>) -> Self {
+    pub fn rounded(self, least: PerPoint<L>) -> Self {
         if L == 1 {
             Self::of_vector(!self.vector().abs().simd_lt(f64x2::splat(least[0])) & self.vector())
         } else {
@@ -75,7 +75,7 @@ impl<const L: usize> Four<L> {
     }
 
     #[inline(always)]
-    pub fn rounded(self, least: Lanes<L>) -> Self {
+    pub fn rounded(self, least: PerPoint<L>) -> Self {
         match self.1 {
             Some(avx) if L == 1 => self.with(avx.rounded(self.vector(), [least[0]; 4])),
             _ => Self([self.0[0].rounded(least), self.0[1].rounded(least)], None),

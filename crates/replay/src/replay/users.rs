@@ -1,7 +1,7 @@
 //! Where a block's outputs go, and where their adjoints come from.
 
 use hashferry_core::Result;
-use hashferry_packed::tables::Lanes;
+use hashferry_packed::tables::PerPoint;
 
 use super::meeting::Straddling;
 use crate::plan::block::Block;
@@ -9,10 +9,10 @@ use crate::plan::block::Block;
 /// The users of one stage's outputs, at `L` points.
 pub struct Users<'a, const L: usize> {
     /// The slots of the later stages, from one on.
-    pub later: &'a mut [Lanes<L>],
+    pub later: &'a mut [PerPoint<L>],
     pub first_slot: usize,
     /// The outputs for the value and those that leave the rank, from the next block's on.
-    pub outputs: [&'a mut [Lanes<L>]; 2],
+    pub outputs: [&'a mut [PerPoint<L>]; 2],
     /// The stage that stands for the value.
     pub last: usize,
     /// There are such in the earlier half of a replay that runs from both ends.
@@ -22,7 +22,7 @@ pub struct Users<'a, const L: usize> {
 impl<const L: usize> Users<'_, L> {
     /// Sets the adjoints of a block's outputs.
     #[inline(always)]
-    pub fn fetch(&mut self, block: &Block, adjoints: &mut [Lanes<L>]) {
+    pub fn fetch(&mut self, block: &Block, adjoints: &mut [PerPoint<L>]) {
         let (later, first_slot) = (&*self.later, self.first_slot);
         let mut outputs = self.outputs.each_ref().map(|outputs| &outputs[..]);
         for span in block.spans().take_while(|span| span.stage > 0) {
@@ -43,7 +43,7 @@ impl<const L: usize> Users<'_, L> {
 
     /// Hands on the values of a block's outputs.
     #[inline(always)]
-    pub fn deliver(&mut self, block: &Block, values: &[Lanes<L>]) -> Result<()> {
+    pub fn deliver(&mut self, block: &Block, values: &[PerPoint<L>]) -> Result<()> {
         let first_slot = self.first_slot;
         let (mut outputs, later) = (self.outputs.each_mut().map(|outputs| &mut outputs[..]), &mut *self.later);
         for span in block.spans().take_while(|span| span.stage > 0) {

@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use hashferry_core::{Budget, Buffer, Result};
 use hashferry_packed::bits::set_bits;
-use hashferry_packed::tables::{Lanes, Product, Tables, sum_by_gate, zip};
+use hashferry_packed::tables::{PerPoint, Product, Tables, sum_by_gate, zip};
 use hashferry_packed::ways::Fork;
 use multiversion::multiversion;
 
@@ -122,8 +122,8 @@ pub fn multiply<'a, 'b, const L: usize>(
     waiting: &mut Waiting,
     mut outputs: Outputs<'a>,
     (course, cache): (Course<'b>, &mut TurnCache),
-    factors: &mut [Lanes<L>],
-    (with_noise, least): (bool, Lanes<L>),
+    factors: &mut [PerPoint<L>],
+    (with_noise, least): (bool, PerPoint<L>),
 ) -> Result<()> {
     let (block, stage, mut tables, mut kept) = (outputs.block, outputs.stage, Tables::<Product<L>>::empty(), 0);
     for later in stage + 1..block.furthest() {
@@ -164,7 +164,7 @@ pub fn multiply<'a, 'b, const L: usize>(
 /// Then takes each output's flow through those gates.
 #[multiversion(targets("x86_64+avx512f+avx512vl+avx512dq+bmi1+bmi2+popcnt", "x86_64+avx2+bmi1+bmi2+popcnt"))]
 #[inline(never)]
-pub fn add_flows<'a, const L: usize>(waiting: &mut Waiting, mut outputs: Outputs<'a>, of_outputs: &[Lanes<L>]) {
+pub fn add_flows<'a, const L: usize>(waiting: &mut Waiting, mut outputs: Outputs<'a>, of_outputs: &[PerPoint<L>]) {
     let (block, stage, Waiting { panels, flows, running, .. }) = (outputs.block, outputs.stage, waiting);
     let (flows, running) = (flows.as_chunks_mut::<L>().0, running.as_chunks_mut::<L>().0);
     let (plus, mut more, mut kept) = (|a, b| zip(a, b, |a, b| a + b), [[0.0; L]; STAGE_GATES], 0);

@@ -5,6 +5,7 @@ use std::io;
 use std::sync::Arc;
 
 use super::JobRunner;
+use crate::data_file::{DataFile, Streams};
 use crate::disk::{Folder, INDEX};
 use crate::garbage;
 use crate::index::IndexWriter;
@@ -12,13 +13,12 @@ use crate::inventory::Inventory;
 use crate::ledger::Ledger;
 use crate::parity::Cover;
 use crate::recap::{self, RECAP};
-use crate::segment::{Segment, Streams};
 use crate::tenure::Seat;
 
 /// The files that stay open between two attempts, until the next one's store has its own.
 #[derive(Default)]
 pub(super) struct Held {
-    pub segments: Vec<Arc<Segment>>,
+    pub data_files: Vec<Arc<DataFile>>,
     index: Option<IndexWriter>,
 }
 
@@ -27,8 +27,8 @@ impl Held {
     pub fn keep_only(&mut self, surveyed: &Inventory) {
         let covered = surveyed.covers.iter().flat_map(Cover::streams);
         let extents = surveyed.parts.values().chain(covered).flat_map(Streams::values).flatten();
-        let segments: BTreeMap<_, _> = extents.map(|extent| (extent.segment.id, &extent.segment)).collect();
-        self.segments = segments.into_values().cloned().collect();
+        let data_files: BTreeMap<_, _> = extents.map(|extent| (extent.data_file.id, &extent.data_file)).collect();
+        self.data_files = data_files.into_values().cloned().collect();
     }
 }
 
@@ -57,8 +57,8 @@ impl JobRunner {
     /// Tries every file. Returns whether any has been put back, or the first error.
     pub(super) fn put_back_data(&mut self) -> io::Result<bool> {
         let (store, index) = self.store.as_ref().map(|(store, index)| (store, index.as_ref())).unzip();
-        let (segments, is_sealed) = (store.map(|store| store.segments()), index.flatten().is_some());
-        let files = segments.iter().flatten().chain(&self.held.segments).map(|segment| &segment.file);
+        let (data_files, is_sealed) = (store.map(|store| store.data_files()), index.flatten().is_some());
+        let files = data_files.iter().flatten().chain(&self.held.data_files).map(|data_file| &data_file.file);
         let files = files.chain(index.flatten().or(self.held.index.as_ref()).map(|index| &index.file));
         let mut outcome = Ok(false);
         for file in files {
@@ -77,7 +77,7 @@ impl JobRunner {
         if let Some((store, index)) = self.store.take() {
             store.close();
             self.trusted = store.trusted_commit().filter(|_| index.is_some());
-            self.held = Held { segments: store.segments(), index: index.or(self.held.index.take()) };
+            self.held = Held { data_files: store.data_files(), index: index.or(self.held.index.take()) };
         }
     }
 
@@ -98,9 +98,9 @@ impl JobRunner {
     pub fn sweep(&mut self) -> io::Result<()> {
         self.close_store();
         self.stock.clear();
-        let had_name: Vec<_> = self.held.segments.iter().map(|one| one.file.has_name().unwrap_or(true)).collect();
+        let had_name: Vec<_> = self.held.data_files.iter().map(|one| one.file.has_name().unwrap_or(true)).collect();
         let (swept, mut had_name) = (garbage::sweep(&self.folder), had_name.into_iter());
-        self.held.segments.retain(|one| had_name.next() == Some(false) || one.file.has_name().unwrap_or(true));
+        self.held.data_files.retain(|one| had_name.next() == Some(false) || one.file.has_name().unwrap_or(true));
         swept
     }
 

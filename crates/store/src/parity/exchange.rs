@@ -14,12 +14,12 @@ use serde::{Deserialize, Serialize};
 use super::reader::{Reader, checksum};
 use super::{Cover, CoverName, Manifest, Set, Summary, column_name, extents, manifest_name, shared_bytes, xor};
 use crate::bounds::BLOCK_BYTES;
-use crate::lanes::Lane;
+use crate::data_file::{self, Extent};
 use crate::live::Store;
 use crate::mutation::Mutation;
 use crate::record::Commit;
 use crate::save::Save;
-use crate::segment::{self, Extent};
+use crate::tiers::Tier;
 
 /// One machine's part in making the covers of one order.
 pub struct Exchange {
@@ -91,9 +91,9 @@ impl Exchange {
         let names: BTreeSet<_> = new.iter().chain(&old).flat_map(|streams| streams.keys()).collect();
         let announce = |stream: &String| {
             let (old, new) = (extents(old.as_ref(), stream), extents(new.as_ref(), stream));
-            let (bytes, shared) = (segment::length(new), shared_bytes(old, new));
+            let (bytes, shared) = (data_file::length(new), shared_bytes(old, new));
             let summary = Summary { stream: stream.clone(), bytes, checksum: checksum(new, &mut buffer)? };
-            Ok((summary, Some(shared).filter(|shared| *shared < bytes.max(segment::length(old)))))
+            Ok((summary, Some(shared).filter(|shared| *shared < bytes.max(data_file::length(old)))))
         };
         Ok(Announcement { has_base, streams: names.into_iter().map(announce).collect::<io::Result<_>>()? })
     }
@@ -132,7 +132,7 @@ impl Exchange {
         let present = |it: Announcement| it.streams.into_iter().map(|(it, _)| it).filter(|it| it.bytes > 0).collect();
         let manifest = Manifest { save: save.new, streams: all.into_iter().map(present).collect() };
         let (manifest, mut stored) = (wire::encode(&manifest), Vec::new());
-        self.append(&mut stored, Lane::Parity { is_appended: false }, &manifest, &mut (manifest.len() as u64))?;
+        self.append(&mut stored, Tier::Parity { is_appended: false }, &manifest, &mut (manifest.len() as u64))?;
         self.with_covers(|cover, _| cover.parity.insert(manifest_name(position), stored))?;
         Ok(Changes { position, columns })
     }
@@ -160,12 +160,13 @@ impl Exchange {
         for (stream, column) in &changes.columns {
             let (name, kept_bytes) =
                 (column_name(changes.position, stream), column.first_row.saturating_mul(set.chunk_bytes.into()));
-            let kept = |base: Option<&Cover>| segment::slice(extents(base.map(|it| &it.parity), &name), 0..kept_bytes);
+            let kept =
+                |base: Option<&Cover>| data_file::slice(extents(base.map(|it| &it.parity), &name), 0..kept_bytes);
             let (kept, mut new) = (self.with_covers(|_, base| kept(base))?, Vec::new());
             let length =
                 |row, dealer| set.chunk_length(set.chunk_start(row, [dealer, *place]), column.stream_bytes[dealer]);
             let parity_length = |row| set.dealers(*place).map(|dealer| length(row, dealer)).max().unwrap_or(0);
-            let (rows, lane) = (column.rows(set), Lane::Parity { is_appended: !kept.is_empty() });
+            let (rows, tier) = (column.rows(set), Tier::Parity { is_appended: !kept.is_empty() });
             let mut left_bytes = rows.clone().map(|row| parity_length(row) as u64).sum();
             for row in rows.take_while(|row| parity_length(*row) > 0) {
                 sum.fill(0);
@@ -174,7 +175,7 @@ impl Exchange {
                     links[dealer].read_exact(chunk)?;
                     xor(&mut sum, chunk);
                 }
-                self.append(&mut new, lane, &sum[..parity_length(row)], &mut left_bytes)?;
+                self.append(&mut new, tier, &sum[..parity_length(row)], &mut left_bytes)?;
             }
             if !(kept.is_empty() && new.is_empty()) {
                 self.with_covers(|cover, _| cover.parity.insert(name, [kept, new].concat()))?;
@@ -184,11 +185,11 @@ impl Exchange {
     }
 
     /// `left_bytes` are all that the stream has yet to get, these included.
-    fn append(&self, stream: &mut Vec<Extent>, lane: Lane, mut bytes: &[u8], left_bytes: &mut u64) -> io::Result<()> {
+    fn append(&self, stream: &mut Vec<Extent>, tier: Tier, mut bytes: &[u8], left_bytes: &mut u64) -> io::Result<()> {
         while !bytes.is_empty() {
             if stream.last().is_none_or(|last| last.block.used.end == last.block.bytes) {
                 let room = (*left_bytes).min(BLOCK_BYTES as u64) as u32;
-                stream.push(self.store.reserve(lane, room, 1)?);
+                stream.push(self.store.reserve(tier, room, 1)?);
                 self.store.note_progress()?;
             }
             let rest = stream.last_mut().expect("it was added just now").fill(bytes)?;

@@ -18,11 +18,11 @@ use serde::{Deserialize, Serialize};
 
 pub use self::exchange::{Announcement, Changes, Exchange};
 pub use self::rebuild::Rebuild;
+use crate::data_file::{Extent, Streams};
 use crate::live::{State, Store, bytes};
 use crate::mutation::Mutation;
 use crate::record::Commit;
 use crate::save::Save;
-use crate::segment::{Extent, Streams};
 
 /// The machines that share parity, by the ranks that they run. Their order gives each its *place*.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -123,7 +123,7 @@ fn xor(into: &mut [u8], bytes: &[u8]) {
 
 /// How many first bytes two states of a stream share. Blocks never change, so bytes are known by where they lie.
 fn shared_bytes(old: &[Extent], new: &[Extent]) -> u64 {
-    let start = |extent: &Extent| (extent.segment.id, extent.block.offset, extent.block.used.start);
+    let start = |extent: &Extent| (extent.data_file.id, extent.block.offset, extent.block.used.start);
     let mut bytes = 0;
     for (old, new) in old.iter().zip(new).take_while(|(old, new)| start(old) == start(new)) {
         bytes += old.bytes().min(new.bytes());

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use crate::segment::Extent;
+use crate::data_file::Extent;
 
 #[derive(Default)]
 pub struct Reader {

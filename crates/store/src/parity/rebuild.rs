@@ -12,13 +12,13 @@ use serde::{Deserialize, Serialize};
 use super::reader::{Reader, checksum};
 use super::{Cover, Manifest, Set, Summary, column_name, extents, manifest_name, xor};
 use crate::cut_writer::CutWriter;
+use crate::data_file::read_all;
 use crate::inventory::Inventory;
 use crate::live::Store;
 use crate::mutation::Mutation;
 use crate::parcel::{Kind, without_point};
 use crate::record::Commit;
 use crate::save::number_beside;
-use crate::segment::read_all;
 
 /// Asks for some ranks of one machine, at the save that has been surveyed.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

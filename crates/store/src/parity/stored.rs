@@ -4,12 +4,12 @@ use std::collections::BTreeMap;
 use std::io;
 
 use super::Cover;
+use crate::data_file::Extent;
 use crate::disk::Folder;
-use crate::history::Segments;
+use crate::history::DataFiles;
 use crate::index::{Entry, IndexReader, stream_places};
 use crate::live::Store;
 use crate::record::Commit;
-use crate::segment::Extent;
 
 impl Store {
     /// One at a time, since a large store's are megabytes.
@@ -32,15 +32,17 @@ impl Store {
 impl Cover {
     /// Those of saves beside a commit, up to `newest`. Their bytes have not been checked. One that cannot be read is left out.
     pub(crate) fn all_in(folder: &Folder, (old, newest): (Commit, Commit)) -> Vec<Self> {
-        let (mut covers, mut ranks, mut segments) = (Vec::new(), BTreeMap::new(), Segments::new(folder));
+        let (mut covers, mut ranks, mut data_files) = (Vec::new(), BTreeMap::new(), DataFiles::new(folder));
         let mut read = || -> io::Result<()> {
             let (mut index, _) = IndexReader::open(folder)?;
             // They come first.
             loop {
                 match index.next()? {
-                    Some(Entry::Covered { rank, streams }) => drop(ranks.insert(rank, segments.streams(streams, drop))),
+                    Some(Entry::Covered { rank, streams }) => {
+                        drop(ranks.insert(rank, data_files.streams(streams, drop)))
+                    }
                     Some(Entry::Parity { name, streams }) => {
-                        let (ranks, parity) = (std::mem::take(&mut ranks), segments.streams(streams, drop));
+                        let (ranks, parity) = (std::mem::take(&mut ranks), data_files.streams(streams, drop));
                         covers.push(Self { name, ranks, parity });
                     }
                     _ => return Ok(()),

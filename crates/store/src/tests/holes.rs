@@ -57,7 +57,7 @@ fn a_folder_stays_within_a_sixteenth_of_its_streams_after_each_save() {
         let (live, occupied) = (attempt.store.live_bytes(), occupied_bytes(&folder));
         assert!(occupied < live + live / 16, "{occupied} bytes for {live}");
         for rank in 0..RANKS {
-            let stored = segment::read_all(&attempt.store.locate(rank, false, "record", 0..record).unwrap());
+            let stored = data_file::read_all(&attempt.store.locate(rank, false, "record", 0..record).unwrap());
             assert!(stored.unwrap().iter().all(|byte| *byte == rank as u8 + 1));
         }
     }
@@ -77,7 +77,7 @@ fn tidy_beside_writers() -> bool {
     attempt.runner.tidy().unwrap();
     store.add_cut(store.epoch, writer.finish()).unwrap();
     plot.take(&store, 0, edit("plotted"), &[crc32fast::hash(&bytes)]).unwrap();
-    let read = |stream| segment::read_all(&store.locate_deposited(0, stream, 0..bytes.len() as u64).unwrap());
+    let read = |stream| data_file::read_all(&store.locate_deposited(0, stream, 0..bytes.len() as u64).unwrap());
     ["sent", "plotted"].into_iter().all(|stream| read(stream).is_ok())
 }
 
@@ -95,14 +95,14 @@ fn a_rank_can_read_moved_bytes_from_a_file_that_it_has_open() {
     attempt.deposit("record", 0, 8 * MIB);
     attempt.save(&[("record", 8 * MIB)]);
     let store = attempt.store.clone();
-    let locate = || segment::places(&store.locate_deposited(0, "record", 0..MIB).unwrap());
+    let locate = || data_file::places(&store.locate_deposited(0, "record", 0..MIB).unwrap());
     let old = locate();
     let open = |path: &Vec<u8>| std::fs::File::open(str::from_utf8(path).unwrap()).unwrap();
     let files = Vec::from_iter(old.paths.iter().map(open));
     attempt.save(&[("record", MIB)]);
     // A deposit is not moved, so it keeps the file. And nothing moves out of a file that is still being filled.
     attempt.deposit("record", MIB, MIB);
-    store.state().lanes.clear();
+    store.state().tiers.clear();
     attempt.runner.tidy().unwrap();
     assert_ne!(locate().paths, old.paths);
     for piece in old.pieces {

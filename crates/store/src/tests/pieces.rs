@@ -17,7 +17,7 @@ fn a_reader_has_all_of_an_extent_only_if_its_whole_block_is_sound() {
         assert_eq!(got, bytes[range.clone()]);
 
         let place = rng.usize(..bytes.len());
-        let put = |byte| extent.segment.write_at(&[byte], extent.block.offset + place as u64).unwrap();
+        let put = |byte| extent.data_file.write_at(&[byte], extent.block.offset + place as u64).unwrap();
         put(!bytes[place]);
         got.clear();
         assert!(extent.copy_to(&mut got, &mut buffer).is_err() && got.len() < range.len(), "{range:?}, {place}");

@@ -47,9 +47,9 @@ fn rules(gate: &Clifford) -> &'static [&'static str] {
 
 /// What `C† P C` is, for those X and Z factors that `C` changes.
 #[derive(Default)]
-pub(super) struct Frame(HashMap<Factor, Phased>);
+pub(super) struct Tableau(HashMap<Factor, Phased>);
 
-impl Frame {
+impl Tableau {
     pub fn is_identity(&self) -> bool {
         self.0.is_empty()
     }
@@ -110,19 +110,19 @@ pub struct Absorbed {
 /// Takes strings back through the Clifford gates so far. Its methods give `None` once it is out of room.
 struct Absorber<'a> {
     job: &'a PauliJob,
-    frame: Frame,
+    tableau: Tableau,
     /// The factors that may still be written.
     room: usize,
 }
 
 impl Absorber<'_> {
     fn push(&mut self, gate: &Clifford) -> Option<()> {
-        self.room = self.room.checked_sub(self.frame.push(gate))?;
+        self.room = self.room.checked_sub(self.tableau.push(gate))?;
         Some(())
     }
 
     fn image(&mut self, string: &[Factor]) -> Option<Phased> {
-        let image = self.frame.image(string);
+        let image = self.tableau.image(string);
         self.room = self.room.checked_sub(self.job.size_in_solver(&image.string))?;
         Some(image)
     }
@@ -139,7 +139,7 @@ impl Absorber<'_> {
 impl PauliJob {
     /// `None` if that takes more than [`limits::FACTORS`].
     pub(crate) fn absorbed(&self) -> Option<Absorbed> {
-        let mut absorber = Absorber { job: self, frame: Frame::default(), room: limits::FACTORS as usize };
+        let mut absorber = Absorber { job: self, tableau: Tableau::default(), room: limits::FACTORS as usize };
         self.additions.preparation.iter().try_for_each(|gate| absorber.push(gate))?;
         let pool = self.additions.pool.iter().map(|candidate| absorber.terms(candidate)).collect::<Option<_>>()?;
         let (mut cliffords, mut gates) = (self.additions.cliffords.iter().peekable(), Vec::new());
@@ -164,12 +164,12 @@ impl PauliJob {
 
     /// A cut before which the Clifford gates do not cancel, so that the terms there are in another frame than its own.
     pub(crate) fn cut_within_cliffords(&self) -> Option<Cut> {
-        let (mut frame, mut done) = (Frame::default(), 0);
+        let (mut tableau, mut done) = (Tableau::default(), 0);
         self.additions.cuts.iter().rev().copied().find(|cut| {
             for gate in &self.additions.cliffords[std::mem::replace(&mut done, cut.cliffords)..cut.cliffords] {
-                frame.push(gate);
+                tableau.push(gate);
             }
-            !frame.is_identity()
+            !tableau.is_identity()
         })
     }
 
@@ -184,9 +184,9 @@ impl PauliJob {
 
 impl Step {
     pub(crate) fn cliffords_cancel(&self) -> bool {
-        let mut frame = Frame::default();
-        let mut written = self.cliffords.iter().map(|gate| frame.push(gate) as u64);
-        written.try_fold(limits::FACTORS, u64::checked_sub).is_some() && frame.is_identity()
+        let mut tableau = Tableau::default();
+        let mut written = self.cliffords.iter().map(|gate| tableau.push(gate) as u64);
+        written.try_fold(limits::FACTORS, u64::checked_sub).is_some() && tableau.is_identity()
     }
 }
 

@@ -1,6 +1,6 @@
 //! Which file each block of a cut goes to.
 //!
-//! Data is kept apart by how long it is likely to live, so that most segments die whole. Freeing part of one takes a
+//! Data is kept apart by how long it is likely to live, so that most data files die whole. Freeing part of one takes a
 //! copy of the rest, for which a disk of the size that `plan` asks for has no room.
 
 use hashferry_control::{Caching, Cut, Edit};
@@ -18,7 +18,7 @@ const DEPOSIT_STRIPES: u32 = 4;
 
 /// Each but the last has a stripe. A file takes one writer at a time, so large edits are spread over several.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Lane {
+pub(super) enum Tier {
     /// With its place among the cut's large new streams. Nothing shows yet which of them will last.
     New(u64, u64),
     Rewritten(u64),
@@ -37,7 +37,7 @@ pub(super) enum Lane {
     },
 }
 
-impl Lane {
+impl Tier {
     pub fn caching(self) -> Caching {
         match self {
             Self::Deposited { caching, .. } => caching,
@@ -48,15 +48,15 @@ impl Lane {
 }
 
 impl Store {
-    pub(crate) fn lane_of_deposit(&self, rank: u32, Edit { stream, keep, .. }: &Edit, caching: Caching) -> Lane {
+    pub(crate) fn tier_of_deposit(&self, rank: u32, Edit { stream, keep, .. }: &Edit, caching: Caching) -> Tier {
         let all_bytes = keep.end.saturating_mul(self.state().parts.len() as u64);
         let doublings = (all_bytes / FIRST_DEPOSIT_FILE_BYTES + 1).ilog2();
         let stripe = rank % (doublings + 1).min(DEPOSIT_STRIPES);
-        Lane::Deposited { name_hash: crc32fast::hash(stream.as_bytes()), doublings, stripe, caching }
+        Tier::Deposited { name_hash: crc32fast::hash(stream.as_bytes()), doublings, stripe, caching }
     }
 
-    /// The lane of each edit of a cut that begins to arrive.
-    pub(super) fn lanes_of(&self, rank: u32, cut: &Cut, cut_bytes: u64) -> Vec<Lane> {
+    /// The tier of each edit of a cut that begins to arrive.
+    pub(super) fn tiers_of(&self, rank: u32, cut: &Cut, cut_bytes: u64) -> Vec<Tier> {
         let state = &mut *self.state();
         if cut.safe_point > state.last_begun {
             state.last_begun = cut.safe_point;
@@ -64,27 +64,27 @@ impl Store {
         }
         let least_bytes = (cut_bytes / MOST_NEW_STREAMS).max(STRIPE_BYTES / u64::from(self.processes)).max(1);
         let mut new_streams = 0;
-        let lane = |Edit { stream, keep, append_bytes }: &Edit| {
+        let tier = |Edit { stream, keep, append_bytes }: &Edit| {
             let stripe = |most: u64| u64::from(rank) % (append_bytes / STRIPE_BYTES).min(most).max(1);
             let is_new = || state.parts.get(&rank).is_none_or(|part| !part.lengths.contains_key(stream));
             if *append_bytes >= least_bytes && is_new() {
                 new_streams += 1;
-                Lane::New(new_streams, stripe(append_bytes.saturating_mul(NEW_STREAMS_STRIPES) / cut_bytes))
+                Tier::New(new_streams, stripe(append_bytes.saturating_mul(NEW_STREAMS_STRIPES) / cut_bytes))
             } else if keep.is_empty() {
-                Lane::Rewritten(stripe(MAX_IO_THREADS as u64))
+                Tier::Rewritten(stripe(MAX_IO_THREADS as u64))
             } else {
-                Lane::Appended(stripe(MAX_IO_THREADS as u64))
+                Tier::Appended(stripe(MAX_IO_THREADS as u64))
             }
         };
-        cut.edits.iter().map(lane).collect()
+        cut.edits.iter().map(tier).collect()
     }
 }
 
 /// The cut after a large one goes to new files.
 fn leave_large_cut(state: &mut State) {
-    let is_short_lived = |lane: &Lane| matches!(lane, Lane::New(..) | Lane::Rewritten(_));
-    let lanes = state.lanes.iter().filter(|(lane, _)| is_short_lived(lane));
-    if lanes.map(|(_, segment)| segment.bytes()).sum::<u64>() > TIDY_SLACK_BYTES.max(state.live_bytes / 4) {
-        state.lanes.retain(|lane, _| !is_short_lived(lane));
+    let is_short_lived = |tier: &Tier| matches!(tier, Tier::New(..) | Tier::Rewritten(_));
+    let tiers = state.tiers.iter().filter(|(tier, _)| is_short_lived(tier));
+    if tiers.map(|(_, data_file)| data_file.bytes()).sum::<u64>() > TIDY_SLACK_BYTES.max(state.live_bytes / 4) {
+        state.tiers.retain(|tier, _| !is_short_lived(tier));
     }
 }

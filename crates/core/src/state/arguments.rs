@@ -13,7 +13,7 @@ use crate::memory::{Buffer, Plain};
 use crate::{Budget, Result, World};
 
 #[derive(Default)]
-pub(super) struct Loans {
+pub(super) struct Arguments {
     has_any: Flag,
     list: Mutex<List>,
 }
@@ -26,7 +26,7 @@ struct List {
     old_arrays: Vec<Box<dyn Any + Send>>,
 }
 
-impl Loans {
+impl Arguments {
     fn list(&self) -> MutexGuard<'_, List> {
         self.list.lock().unwrap_or_else(PoisonError::into_inner)
     }
@@ -39,7 +39,7 @@ impl Loans {
     pub fn leave_behind<T: Plain + Send>(&self, values: &mut Buffer<T>) -> Result<()> {
         if self.lie_in(values.as_bytes()) {
             let List { budget, old_arrays, .. } = &mut *self.list();
-            let mut copy = Buffer::named(budget.as_ref().expect("a loan has one"), "declared state");
+            let mut copy = Buffer::named(budget.as_ref().expect("an argument has one"), "declared state");
             copy.extend_from_slice(values)?;
             old_arrays.push(Box::new(std::mem::replace(values, copy)));
         }
@@ -54,30 +54,30 @@ pub(super) fn offset_in(bytes: &[u8], address: usize) -> Option<usize> {
 /// While it lives, declared state stays readable at some addresses.
 #[doc(hidden)]
 #[must_use]
-pub struct Loan {
+pub struct KeptReadable {
     gate: Arc<Gate>,
     /// The addresses of the calls that this one is within.
     earlier: usize,
 }
 
-impl Loan {
+impl KeptReadable {
     pub(super) fn new(gate: &Arc<Gate>, budget: &Budget, addresses: &[usize]) -> Self {
-        let mut list = gate.loans.list();
+        let mut list = gate.arguments.list();
         let earlier = list.addresses.len();
         list.addresses.extend(addresses);
         list.budget.get_or_insert_with(|| budget.clone());
-        gate.loans.has_any.raise();
+        gate.arguments.has_any.raise();
         Self { gate: gate.clone(), earlier }
     }
 }
 
-impl Drop for Loan {
+impl Drop for KeptReadable {
     fn drop(&mut self) {
-        let mut list = self.gate.loans.list();
+        let mut list = self.gate.arguments.list();
         list.addresses.truncate(self.earlier);
         if list.addresses.is_empty() {
             list.old_arrays.clear();
-            self.gate.loans.has_any.set(false);
+            self.gate.arguments.has_any.set(false);
         }
     }
 }
@@ -85,7 +85,7 @@ impl Drop for Loan {
 impl World {
     /// For C, whose arguments may lie in declared state.
     #[doc(hidden)]
-    pub fn keep_readable(&self, addresses: &[usize]) -> Loan {
-        Loan::new(&self.state.gate, self.budget(), addresses)
+    pub fn keep_readable(&self, addresses: &[usize]) -> KeptReadable {
+        KeptReadable::new(&self.state.gate, self.budget(), addresses)
     }
 }

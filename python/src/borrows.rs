@@ -10,7 +10,7 @@ use crate::error::UsageError;
 use crate::variable::PyVariable;
 
 #[derive(Default)]
-pub struct Loans {
+pub struct StepBorrows {
     lent: Mutex<Lent>,
     are_read_only: AtomicBool,
 }
@@ -26,7 +26,7 @@ pub fn locked<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
-impl Loans {
+impl StepBorrows {
     pub fn lend_variable(&self, variable: &Bound<'_, PyVariable>) {
         locked(&self.lent).variables.push(variable.clone().unbind());
     }

@@ -16,15 +16,15 @@ use super::format::{Chain, Label};
 use super::holes::total_bytes;
 use super::record::Epoch;
 
-/// Names a segment within its folder.
+/// Names a data file within its folder.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct SegmentId {
+pub struct DataFileId {
     /// The counter of the epoch that wrote it. A folder that was put back may meet a counter again.
     pub epoch: u64,
     pub number: u64,
 }
 
-impl SegmentId {
+impl DataFileId {
     pub fn name(self) -> String {
         format!("data-{}-{}", self.epoch, self.number)
     }
@@ -36,8 +36,8 @@ impl SegmentId {
 }
 
 /// A file of blocks from many ranks. Bytes once written never change. It is deleted when no extent refers to it.
-pub struct Segment {
-    pub id: SegmentId,
+pub struct DataFile {
+    pub id: DataFileId,
     pub(super) file: NamedFile,
     end: AtomicU64,
     unsynced: AtomicBool,
@@ -51,8 +51,8 @@ pub struct Segment {
     holes: Mutex<Vec<Range<u64>>>,
 }
 
-impl Segment {
-    fn new(id: SegmentId, file: NamedFile, end: u64, is_unsynced: bool, caching: Caching) -> Self {
+impl DataFile {
+    fn new(id: DataFileId, file: NamedFile, end: u64, is_unsynced: bool, caching: Caching) -> Self {
         let (has_been_synced, plots, vacated, holes) = Default::default();
         let (end, unsynced) = (end.into(), is_unsynced.into());
         Self { id, file, end, unsynced, has_been_synced, caching, plots, vacated, holes }
@@ -61,22 +61,22 @@ impl Segment {
     /// # Errors
     /// `AlreadyExists` if the number is taken.
     pub fn create(folder: &Folder, epoch: Epoch, number: u64, caching: Caching) -> io::Result<Self> {
-        let id = SegmentId { epoch: epoch.counter, number };
+        let id = DataFileId { epoch: epoch.counter, number };
         let mut label = Vec::new();
         Chain::default().push(&mut label, &Label::new(folder.identity, epoch));
-        let segment = Self::new(id, folder.create_new(&id.name())?, 0, false, caching);
-        segment.write_at(&label, segment.reserve(label.len() as u32, 1))?;
-        Ok(segment)
+        let data_file = Self::new(id, folder.create_new(&id.name())?, 0, false, caching);
+        data_file.write_at(&label, data_file.reserve(label.len() as u32, 1))?;
+        Ok(data_file)
     }
 
     /// Whoever wrote the file, such as `cp`, may never have synced it.
-    pub fn open(folder: &Folder, id: SegmentId) -> io::Result<Self> {
+    pub fn open(folder: &Folder, id: DataFileId) -> io::Result<Self> {
         let file = folder.open(&id.name(), false)?;
         file.bytes().map(|bytes| Self::new(id, file, bytes, true, Caching::WriteThrough))
     }
 
     /// Stands for one that could not be opened.
-    pub(super) fn lost(folder: &Folder, id: SegmentId) -> Self {
+    pub(super) fn lost(folder: &Folder, id: DataFileId) -> Self {
         Self::new(id, folder.lost_file(&id.name()), 0, false, Caching::WriteThrough)
     }
 
@@ -155,7 +155,7 @@ impl Segment {
     }
 }
 
-/// A checksummed block of a segment, and the part of it that a stream still uses.
+/// A checksummed block of a data file, and the part of it that a stream still uses.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Block {
     pub offset: u64,
@@ -167,7 +167,7 @@ pub struct Block {
 /// A piece of a stream.
 #[derive(Clone)]
 pub struct Extent {
-    pub segment: Arc<Segment>,
+    pub data_file: Arc<DataFile>,
     pub block: Block,
 }
 
@@ -177,19 +177,19 @@ impl Extent {
     }
 
     pub(super) fn is_lost(&self) -> bool {
-        self.segment.file.is_lost()
+        self.data_file.file.is_lost()
     }
 
     /// Takes it out of the page cache.
     pub fn uncache(&self) {
         let Block { offset, bytes, .. } = self.block;
-        self.segment.file.advise(offset..offset + u64::from(bytes), Advice::DontNeed);
+        self.data_file.file.advise(offset..offset + u64::from(bytes), Advice::DontNeed);
     }
 
     /// Reads its whole block, and leaves it in the page cache only if its rank has the room.
     pub(super) fn read_in_passing(&self, buffer: &mut Vec<u8>) -> io::Result<()> {
         self.read(buffer)?;
-        if self.segment.caching == Caching::Avoided {
+        if self.data_file.caching == Caching::Avoided {
             self.uncache();
         }
         Ok(())
@@ -199,7 +199,7 @@ impl Extent {
     pub fn read<'a>(&self, buffer: &'a mut Vec<u8>) -> io::Result<&'a [u8]> {
         let Block { offset, bytes, ref used, .. } = self.block;
         buffer.resize(bytes as usize, 0);
-        self.segment.file.read_at(buffer, offset)?;
+        self.data_file.file.read_at(buffer, offset)?;
         self.verify(crc32fast::hash(buffer))?;
         Ok(&buffer[used.start as usize..used.end as usize])
     }
@@ -212,7 +212,7 @@ impl Extent {
         for start in (0..bytes).step_by(buffer.len()) {
             let end = bytes.min(start + buffer.len() as u32);
             let piece = &mut buffer[..(end - start) as usize];
-            self.segment.file.read_at(piece, offset + u64::from(start))?;
+            self.data_file.file.read_at(piece, offset + u64::from(start))?;
             checksum.update(piece);
             let [from, until] = [used.start, used.end].map(|place| (place.clamp(start, end) - start) as usize);
             if end == bytes {
@@ -230,7 +230,7 @@ impl Extent {
         let offset = self.block.offset;
         match checksum == self.block.checksum {
             true => Ok(()),
-            false => Err(self.segment.file.damage(format_args!("the block at byte {offset} fails its checksum"))),
+            false => Err(self.data_file.file.damage(format_args!("the block at byte {offset} fails its checksum"))),
         }
     }
 }
@@ -257,12 +257,12 @@ pub fn lengths(streams: &Streams) -> BTreeMap<String, u64> {
 /// For a rank that reads some extents itself. There are none on a network disk.
 pub fn places(extents: &[Extent]) -> Places {
     let (mut places, mut numbers) = (Places::default(), BTreeMap::new());
-    for Extent { segment, block } in extents {
-        if !numbers.contains_key(&segment.id) && segment.file.share().is_none() {
+    for Extent { data_file, block } in extents {
+        if !numbers.contains_key(&data_file.id) && data_file.file.share().is_none() {
             return Places::default();
         }
-        let file = *numbers.entry(segment.id).or_insert_with(|| {
-            let path = std::path::absolute(&segment.file.path).unwrap_or_default();
+        let file = *numbers.entry(data_file.id).or_insert_with(|| {
+            let path = std::path::absolute(&data_file.file.path).unwrap_or_default();
             places.paths.push(path.into_os_string().into_encoded_bytes());
             places.paths.len() as u32 - 1
         });
