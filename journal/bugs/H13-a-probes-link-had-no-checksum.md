@@ -10,4 +10,4 @@
 
 **Cost.** A round trip takes 40 bytes, for 9 before.
 
-**Test.** `the_caller_learns_of_every_flipped_bit_in_a_ping_or_an_echo`, in `crates/agent/src/net/probe.rs`.
+**Test.** `the_caller_learns_of_every_flipped_bit_in_a_ping_or_an_echo`, in `crates/agent/src/net/pinger.rs`.

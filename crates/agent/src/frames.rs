@@ -6,11 +6,11 @@ use serde::de::DeserializeOwned;
 
 /// The part of a message that has arrived.
 #[derive(Default)]
-pub struct Frames {
+pub struct MessageReader {
     partial: Vec<u8>,
 }
 
-impl Frames {
+impl MessageReader {
     /// How much of the next message has come.
     pub fn partial_bytes(&self) -> usize {
         self.partial.len()
@@ -50,7 +50,7 @@ mod tests {
         let sent: Vec<Vec<u8>> = (0..200).map(|_| vec![rng.u8(..); rng.usize(..40)]).collect();
         let bytes: Vec<u8> = sent.iter().flat_map(wire::encode).collect();
         for size in 1..60 {
-            let (mut frames, mut got) = (Frames::default(), Vec::<Vec<u8>>::new());
+            let (mut frames, mut got) = (MessageReader::default(), Vec::<Vec<u8>>::new());
             for mut piece in bytes.chunks(size) {
                 while !piece.is_empty() {
                     got.extend(frames.take(&mut piece, 100).unwrap());
@@ -63,7 +63,7 @@ mod tests {
     #[test]
     fn any_gossip_is_refused_or_read_back_the_same() {
         let mut rng = fastrand::Rng::with_seed(2);
-        let read = |frame: &[u8]| Frames::default().take::<Gossip>(&mut &*frame, 100);
+        let read = |frame: &[u8]| MessageReader::default().take::<Gossip>(&mut &*frame, 100);
         for _ in 0..100_000 {
             let body: Vec<u8> = (0..rng.usize(..120)).map(|_| [0, 0, 0, 1, 2, rng.u8(..)][rng.usize(..6)]).collect();
             if let Ok(gossip) = read(&[&(body.len() as u32).to_le_bytes()[..], &body].concat()) {

@@ -336,7 +336,7 @@ impl Site {
         let most_bytes = most_bytes.min(crate::mappable_bytes().unwrap_or(u64::MAX));
         Welcome {
             size: launch.processes,
-            post: 0,
+            local_rank: 0,
             own_core: self.has_core_for_each_rank(layout),
             memory_bytes: launch.memory_bytes.unwrap_or(share_bytes).min(most_bytes),
             share_bytes,

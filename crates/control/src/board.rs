@@ -32,8 +32,8 @@ const MOST_BYTES: usize = 80;
 const CHEAP_LEVEL: usize = 88;
 const ANY_LEVEL: usize = 96;
 
-// A post has four cache lines to itself, since processors fetch them in pairs.
-const POST_BYTES: usize = 256;
+// An entry has four cache lines to itself, since processors fetch them in pairs.
+const ENTRY_BYTES: usize = 256;
 const SAFE_POINT: usize = 0;
 const ROUND: usize = 8;
 const STEPS: usize = 16;
@@ -165,7 +165,7 @@ impl Forecast {
     }
 }
 
-/// One look at a rank's post. The fields are read one by one, so they may be from different moments.
+/// One look at a rank's entry. The fields are read one by one, so they may be from different moments.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Reading {
     /// The last safe point that it reached.
@@ -194,15 +194,15 @@ pub struct Reading {
 pub struct Board {
     file: File,
     memory: SharedMemory,
-    posts: u32,
+    local_ranks: u32,
 }
 
 impl Board {
     /// A board for so many ranks.
-    pub fn new(posts: u32) -> io::Result<Self> {
-        let bytes = post_offset(posts).next_multiple_of(page_size());
+    pub fn new(local_ranks: u32) -> io::Result<Self> {
+        let bytes = entry_offset(local_ranks).next_multiple_of(page_size());
         let file = memory_file("hashferry-board", bytes as u64)?;
-        Ok(Self { memory: SharedMemory::map(&file, 0, bytes)?, file, posts })
+        Ok(Self { memory: SharedMemory::map(&file, 0, bytes)?, file, local_ranks })
     }
 
     /// The file to pass to each rank.
@@ -215,7 +215,10 @@ impl Board {
     /// A rank that has reached none in this attempt shows 0, so also count the commit that it resumed from.
     pub fn hold(&self) -> u64 {
         self.memory.half_word(HELD).store(1, SeqCst);
-        (0..self.posts).map(|post| self.memory.word(post_offset(post) + SAFE_POINT).load(SeqCst)).max().unwrap_or(0)
+        (0..self.local_ranks)
+            .map(|local_rank| self.memory.word(entry_offset(local_rank) + SAFE_POINT).load(SeqCst))
+            .max()
+            .unwrap_or(0)
     }
 
     /// Ends a hold. Both bounds of a new order must lie beyond what every machine's `hold` returned.
@@ -254,7 +257,7 @@ impl Board {
         self.wake_ranks();
     }
 
-    /// See [`Post::deposit_time`].
+    /// See [`BoardEntry::deposit_time`].
     pub fn add_deposit_time(&self, time: Duration) {
         self.memory.word(DEPOSIT_NANOS).fetch_add(time.as_nanos() as u64, Relaxed);
     }
@@ -264,14 +267,14 @@ impl Board {
         Duration::from_nanos(self.memory.word(DEPOSIT_NANOS).load(Relaxed))
     }
 
-    /// See [`Post::is_commit_dear`].
+    /// See [`BoardEntry::is_commit_dear`].
     pub fn show_dear(&self, is_dear: bool) {
         self.memory.word(DEAR).store(is_dear.into(), Relaxed);
     }
 
-    /// See [`Post::show_building`].
-    pub fn is_building(&self, post: u32) -> bool {
-        self.memory.word(post_offset(post) + BUILDING).load(Relaxed) != 0
+    /// See [`BoardEntry::show_building`].
+    pub fn is_building(&self, local_rank: u32) -> bool {
+        self.memory.word(entry_offset(local_rank) + BUILDING).load(Relaxed) != 0
     }
 
     fn wake_ranks(&self) {
@@ -281,8 +284,8 @@ impl Board {
     }
 
     /// What one rank shows.
-    pub fn read(&self, post: u32) -> Reading {
-        let field = |offset: usize| self.memory.word(post_offset(post) + offset).load(Relaxed);
+    pub fn read(&self, local_rank: u32) -> Reading {
+        let field = |offset: usize| self.memory.word(entry_offset(local_rank) + offset).load(Relaxed);
         Reading {
             safe_point: field(SAFE_POINT),
             round: field(ROUND),
@@ -303,24 +306,24 @@ impl Board {
     }
 }
 
-fn post_offset(post: u32) -> usize {
-    page_size() + post as usize * POST_BYTES
+fn entry_offset(local_rank: u32) -> usize {
+    page_size() + local_rank as usize * ENTRY_BYTES
 }
 
 /// A rank's side. It maps two pages only, so the board's size does not count against the rank.
-pub struct Post {
+pub struct BoardEntry {
     orders: SharedMemory,
     page: SharedMemory,
     offset: usize,
 }
 
-impl Post {
-    /// Maps one post of a board.
-    pub fn open(board: &File, post: u32) -> io::Result<Self> {
-        let offset = post_offset(post) % page_size();
+impl BoardEntry {
+    /// Maps one entry of a board.
+    pub fn open(board: &File, local_rank: u32) -> io::Result<Self> {
+        let offset = entry_offset(local_rank) % page_size();
         Ok(Self {
             orders: SharedMemory::map(board, 0, page_size())?,
-            page: SharedMemory::map(board, (post_offset(post) - offset) as u64, page_size())?,
+            page: SharedMemory::map(board, (entry_offset(local_rank) - offset) as u64, page_size())?,
             offset,
         })
     }
@@ -444,7 +447,7 @@ mod tests {
     #[test]
     fn a_hold_stops_ranks_and_finds_the_furthest() {
         let board = Board::new(100).unwrap();
-        let (near, far) = (Post::open(board.file(), 0).unwrap(), Post::open(board.file(), 99).unwrap());
+        let (near, far) = (BoardEntry::open(board.file(), 0).unwrap(), BoardEntry::open(board.file(), 99).unwrap());
         assert_eq!(near.reach(3), Some(Order::default()));
         assert_eq!(far.reach(7), Some(Order::default()));
         assert_eq!(board.hold(), 7);

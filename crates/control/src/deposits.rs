@@ -18,7 +18,7 @@ pub enum Caching {
     Avoided,
 }
 
-/// The [time](crate::Post::deposit_time) that deposits may take in an attempt of this age. Past it, ranks deposit only what
+/// The [time](crate::BoardEntry::deposit_time) that deposits may take in an attempt of this age. Past it, ranks deposit only what
 /// they have no room for. It is half of what saving may cost, with a little in advance.
 pub fn deposit_allowance(age: Duration) -> Duration {
     Duration::from_millis(500) + age / 20

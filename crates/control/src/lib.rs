@@ -26,7 +26,7 @@ pub mod wire;
 
 pub use address_space::address_space_bytes;
 pub use adopt::{Adoption, AgentAddress, Settings};
-pub use board::{Board, Forecast, Level, Order, Post, Reading, Wait};
+pub use board::{Board, BoardEntry, Forecast, Level, Order, Reading, Wait};
 pub use deposits::{BLOCK_BYTES, Caching, deposit_allowance};
 pub use exposure::{Exposure, MAX_EXPOSURE};
 pub use identity::{Hint, Listing, Stamp, path_from};

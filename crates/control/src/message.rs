@@ -219,7 +219,7 @@ pub struct Welcome {
     /// P.
     pub size: u32,
     /// This rank's place on the board.
-    pub post: u32,
+    pub local_rank: u32,
     /// Whether every rank on this host has a core to itself, so that polling harms nobody.
     pub own_core: bool,
     /// The most that this process may hold.

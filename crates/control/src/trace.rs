@@ -55,11 +55,11 @@ pub struct Leg {
 /// What a router does in a spread, once all its ranks have posted.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum LegKind {
-    /// It sends the parcels of a hop, and waits for its neighbours'.
+    /// It sends the hop messages of a hop, and waits for its neighbours'.
     Hop {
         /// From 1.
         number: u32,
-        /// The first rank of the router whose parcel came last, which is its own if all were early.
+        /// The first rank of the router whose hop message came last, which is its own if all were early.
         last_rank: u32,
     },
     /// It sorts what a hop has brought, for the next hop or for its ranks.

@@ -12,7 +12,9 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Mutex, OnceLock, PoisonError, Weak};
 
 use hashferry_control::trace::Exchange;
-use hashferry_control::{Failure, Hint, Order, PROTOCOL_VERSION, Post, Task, ToAgent, ToRank, Wait, Welcome, wire};
+use hashferry_control::{
+    BoardEntry, Failure, Hint, Order, PROTOCOL_VERSION, Task, ToAgent, ToRank, Wait, Welcome, wire,
+};
 use hashferry_router::Port;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::retry_on_intr;
@@ -35,7 +37,7 @@ pub(crate) static NEW_CODE_CHECK: OnceLock<fn() -> CodeCheck> = OnceLock::new();
 
 /// The parts of a world share it. They take turns, since each is reached only through the world.
 pub(crate) struct Agent {
-    pub post: Post,
+    pub board_entry: BoardEntry,
     pub requests: RequestFile,
     rank: u32,
     pub is_first_on_machine: bool,
@@ -105,16 +107,19 @@ impl Agent {
         }
         match (message, <[File; 6]>::try_from(files)) {
             (ToRank::Welcome(welcome), Ok([board, payload, requests, rings, doorbell, boxes])) => {
-                let (post, port) =
-                    (Post::open(&board, welcome.post)?, Port::open([rings, doorbell, boxes], welcome.post as usize)?);
-                let requests = RequestFile { file: Arc::new(requests), is_own_to_write: welcome.post == 0 && rank > 0 };
+                let (board_entry, port) = (
+                    BoardEntry::open(&board, welcome.local_rank)?,
+                    Port::open([rings, doorbell, boxes], welcome.local_rank as usize)?,
+                );
+                let requests =
+                    RequestFile { file: Arc::new(requests), is_own_to_write: welcome.local_rank == 0 && rank > 0 };
                 let line = Arc::new(Line { socket, writing: Mutex::default() });
                 let code = NEW_CODE_CHECK.get().filter(|_| welcome.lists_code).map(|new| Mutex::new(new()));
                 let (refusable, ended, held) = (NO_REQUEST.into(), OnceLock::new(), OnceLock::new());
-                let (is_first_on_machine, accepts_loss) = (welcome.post == 0, welcome.accepts_loss);
+                let (is_first_on_machine, accepts_loss) = (welcome.local_rank == 0, welcome.accepts_loss);
                 Ok((
                     Self {
-                        post,
+                        board_entry,
                         requests,
                         rank,
                         is_first_on_machine,
@@ -207,19 +212,19 @@ impl Agent {
         self.waiting(|agent| (&agent.line.socket).read_exact(into).map_err(gone))
     }
 
-    /// Waits at a safe point until no hold is on and `must_wait` lets the rank go, given its post and the
+    /// Waits at a safe point until no hold is on and `must_wait` lets the rank go, given its entry and the
     /// order in force. Returns that order.
     #[cold]
-    pub fn wait_at(&self, safe_point: u64, must_wait: &mut dyn FnMut(&Post, Order) -> bool) -> Result<Order> {
+    pub fn wait_at(&self, safe_point: u64, must_wait: &mut dyn FnMut(&BoardEntry, Order) -> bool) -> Result<Order> {
         self.waiting(|agent| {
             loop {
-                let (seen, committed) = (agent.post.changes(), agent.post.committed());
-                match agent.post.reach(safe_point) {
-                    Some(order) if !must_wait(&agent.post, order) => return Ok(order),
-                    Some(_) => agent.post.show_wait(Wait::Commit, committed),
+                let (seen, committed) = (agent.board_entry.changes(), agent.board_entry.committed());
+                match agent.board_entry.reach(safe_point) {
+                    Some(order) if !must_wait(&agent.board_entry, order) => return Ok(order),
+                    Some(_) => agent.board_entry.show_wait(Wait::Commit, committed),
                     None => {}
                 }
-                agent.post.await_change(seen, HOLD_CHECK);
+                agent.board_entry.await_change(seen, HOLD_CHECK);
                 agent.check()?;
             }
         })
@@ -264,20 +269,20 @@ impl Agent {
         if let Some(reason) = self.ended.get() {
             return Err(Error::Aborted(reason.clone()));
         }
-        self.post.show_wait(Wait::Agent, 0);
+        self.board_entry.show_wait(Wait::Agent, 0);
         let result = wait(self);
-        self.post.show_wait(Wait::Busy, 0);
+        self.board_entry.show_wait(Wait::Busy, 0);
         result
     }
 }
 
 impl Supervisor for Agent {
     fn show_round(&self, round: u64) {
-        self.post.show_round(round);
+        self.board_entry.show_round(round);
     }
 
     fn show_wait(&self, wait: Wait, steps: u64) {
-        self.post.show_wait(wait, steps);
+        self.board_entry.show_wait(wait, steps);
     }
 
     fn check(&self) -> Result<()> {
@@ -308,7 +313,7 @@ impl Supervisor for Agent {
     }
 
     fn task(&self) -> Option<Task> {
-        self.post.task()
+        self.board_entry.task()
     }
 
     fn take_exchanges(&self, exchanges: Vec<Exchange>) -> Result<()> {

@@ -212,12 +212,12 @@ pub fn saved_for_first<'a>(world: &'a mut World, kind: &'static str) -> Saved<'a
 
 /// Like [`World::show_progress`], and tells the display what a propagator is at.
 pub fn show_step(world: &World, keys: u64, [work_done, work_total]: [u64; 2], step: Step) {
-    world.agent.iter().for_each(|agent| agent.post.show_progress(keys, work_done, work_total, Some(step)));
+    world.agent.iter().for_each(|agent| agent.board_entry.show_progress(keys, work_done, work_total, Some(step)));
 }
 
 /// While this is so, no cut is ordered that would take the room on the disk which later commits need.
 pub fn show_building(world: &World, is_building: bool) {
-    world.agent.iter().for_each(|agent| agent.post.show_building(is_building));
+    world.agent.iter().for_each(|agent| agent.board_entry.show_building(is_building));
 }
 
 /// Whether cuts are provisional, because the job was resized and may not fit at the new P. All ranks have the same

@@ -64,7 +64,7 @@ pub fn worlds(size: u32, options: Options<'_>) -> Result<Vec<World>> {
     )?);
     if size > 1 {
         raise_file_limit();
-        let placement = Placement::new((0..ranks.len()).map(|post| (0, routers.place_of(post))));
+        let placement = Placement::new((0..ranks.len()).map(|local_rank| (0, routers.place_of(local_rank))));
         let failed = Arc::downgrade(&routers);
         routers
             .start(Arc::new(placement), 0, None, move |_| failed.upgrade().iter().for_each(|routers| routers.stop()))?;

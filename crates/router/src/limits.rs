@@ -140,11 +140,11 @@ pub const BULKY_BYTES: usize = 24 << 10;
 /// What is fetched and sealed before it is written. A link whose socket is full holds that much.
 pub const SEALED_AHEAD_BYTES: usize = if cfg!(test) { 1000 } else { 120 << 10 };
 
-/// A parcel travels in parts of up to this size. Each link may be in the middle of one. Tests make them tiny.
-pub const PARCEL_PART_BYTES: usize = if cfg!(test) { 400 } else { 8 << 10 };
+/// A hop message travels in parts of up to this size. Each link may be in the middle of one. Tests make them tiny.
+pub const HOP_MESSAGE_PART_BYTES: usize = if cfg!(test) { 400 } else { 8 << 10 };
 
 /// The most that is put into a part at once, so a longer segment travels in slices. Four fill a part.
-pub const BUNDLE_BYTES: usize = PARCEL_PART_BYTES / 4 - if cfg!(test) { 0 } else { 32 };
+pub const BUNDLE_BYTES: usize = HOP_MESSAGE_PART_BYTES / 4 - if cfg!(test) { 0 } else { 32 };
 
 /// What is packed for one link before it is written. The kernel passes that down in two full bursts. Tests make it tiny.
 pub const BURST_BYTES: usize = if cfg!(test) { 900 } else { 114 << 10 };
@@ -248,8 +248,8 @@ pub const RESEND_AFTER: Duration = Duration::from_millis(60);
 /// kernel takes.
 pub const LOSSY_RESEND_AFTER: Duration = Duration::from_millis(20);
 
-/// The difference between the two, which each loss costs the whole job, is worth about so many segments' acknowledgements.
-pub const SEGMENTS_PER_LOSS: u64 = 1000;
+/// The difference between the two, which each loss costs the whole job, is worth about so many packets' acknowledgements.
+pub const PACKETS_PER_LOSS: u64 = 1000;
 
 /// The kernel's structures for one socket, which it does not report: the socket, its inode and its file.
 pub const IDLE_SOCKET_BYTES: u64 = 4 << 10;

@@ -352,7 +352,7 @@ impl Routers {
 
     fn fit_resending(&self) {
         let sockets = self.sockets.lock().expect("nobody panics with it locked");
-        let time = socket::resend_time(sockets.iter().map(|(_, socket)| socket::segments(socket)));
+        let time = socket::resend_time(sockets.iter().map(|(_, socket)| socket::packets(socket)));
         let fitted = (time, sockets.len());
         if std::mem::replace(&mut *self.resending.lock().expect("nobody panics with it locked"), fitted) != fitted {
             sockets.iter().for_each(|(_, socket)| socket::resend_after(socket, time));

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use socket2::Socket;
 
-use crate::limits::{IDLE_SOCKET_BYTES, LOSSY_RESEND_AFTER, RESEND_AFTER, SEGMENTS_PER_LOSS};
+use crate::limits::{IDLE_SOCKET_BYTES, LOSSY_RESEND_AFTER, PACKETS_PER_LOSS, RESEND_AFTER};
 
 /// From Linux 6.15. The `libc` crate does not have it yet.
 const TCP_RTO_MIN_US: c_int = 45;
@@ -41,26 +41,26 @@ pub(crate) fn resend_after(socket: &Socket, time: Duration) {
     unsafe { libc::setsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, TCP_RTO_MIN_US, (&raw const micros).cast(), 4) };
 }
 
-/// The segments with data that a socket has sent.
+/// The packets with data that a socket has sent.
 #[derive(Clone, Copy)]
-pub(crate) struct Segments {
+pub(crate) struct Packets {
     sent: u64,
     /// Sent again, and not reported as duplicates.
     lost: u64,
 }
 
-pub(crate) fn segments(socket: &Socket) -> Segments {
+pub(crate) fn packets(socket: &Socket) -> Packets {
     // These words of `tcp_info` are `total_retrans`, `data_segs_out` and `dsack_dups`.
     let info = get::<55>(socket, libc::IPPROTO_TCP, libc::TCP_INFO);
     let [resent, sent, duplicates] = [25, 39, 54].map(|word| u64::from(info[word]));
-    Segments { sent, lost: resent.saturating_sub(duplicates) }
+    Packets { sent, lost: resent.saturating_sub(duplicates) }
 }
 
 /// The wait that suits a machine with these links. A round waits for a loss at any of the machines that they lead to.
-pub(crate) fn resend_time(links: impl IntoIterator<Item = Segments>) -> Duration {
-    let add = |[count, sent, lost]: [u64; 3], link: Segments| [count + 1, sent + link.sent, lost + link.lost];
+pub(crate) fn resend_time(links: impl IntoIterator<Item = Packets>) -> Duration {
+    let add = |[count, sent, lost]: [u64; 3], link: Packets| [count + 1, sent + link.sent, lost + link.lost];
     let [count, sent, lost] = links.into_iter().fold([0; 3], add);
-    if lost * count * SEGMENTS_PER_LOSS > sent { LOSSY_RESEND_AFTER } else { RESEND_AFTER }
+    if lost * count * PACKETS_PER_LOSS > sent { LOSSY_RESEND_AFTER } else { RESEND_AFTER }
 }
 
 /// BBR spaces packets out at the rate that it has seen so far. A link that is idle between short bursts shows it far less
@@ -99,16 +99,16 @@ mod tests {
     #[test]
     fn resends_are_hurried_only_where_losses_cost_more_than_acknowledgements() {
         let with_losses = |lost| {
-            resend_time([Segments { sent: 10_000, lost: 0 }; 30].into_iter().chain([Segments { sent: 10_000, lost }]))
+            resend_time([Packets { sent: 10_000, lost: 0 }; 30].into_iter().chain([Packets { sent: 10_000, lost }]))
         };
         assert_eq!([0, 10, 11].map(with_losses), [RESEND_AFTER, RESEND_AFTER, LOSSY_RESEND_AFTER]);
     }
 
     #[test]
-    fn the_kernel_counts_the_segments() {
+    fn the_kernel_counts_the_packets() {
         let (near, _far) = pair().unwrap();
         prepare(&near).unwrap();
         near.send(b"one").unwrap();
-        assert!(matches!(segments(&near), Segments { sent: 1, lost: 0 }));
+        assert!(matches!(packets(&near), Packets { sent: 1, lost: 0 }));
     }
 }

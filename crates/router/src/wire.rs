@@ -202,10 +202,10 @@ pub enum Kind {
     Spread,
     /// Between routers: the ranks of router `from` have taken `number` bytes of what rank `to` has sent them.
     Credit,
-    /// Between routers: part of one's parcel in hop `number` of the spread that is numbered `from`.
-    PartOfParcel,
-    /// The end of that parcel, with what its sender has heard of all ranks.
-    EndOfParcel,
+    /// Between routers: part of one's hop message in hop `number` of the spread that is numbered `from`.
+    PartOfHopMessage,
+    /// The end of that hop message, with what its sender has heard of all ranks.
+    EndOfHopMessage,
     /// Rank `from` has left, after `number` spreads.
     Gone,
     /// From a rank: a frame for `to` that is [`Lent`] until its [tally](crate::Tally) counts it as returned.
@@ -223,7 +223,7 @@ pub enum Kind {
     Sheaf,
     /// From a rank: a wish for the next frames of several ranks, given as a sheaf with no payloads. It gets them as one.
     WantSheaf,
-    /// Between routers: spread `from` is large, and the sender can take a parcel of any size in hop `number`.
+    /// Between routers: spread `from` is large, and the sender can take a hop message of any size in hop `number`.
     Ready,
     /// From a rank: its whole frame of a spread. `number` stands for its [`Riders`].
     Post,
@@ -269,8 +269,8 @@ impl Head {
             LastPiece,
             Spread,
             Credit,
-            PartOfParcel,
-            EndOfParcel,
+            PartOfHopMessage,
+            EndOfHopMessage,
             Gone,
             Lend,
             Give,
@@ -292,7 +292,7 @@ impl Head {
     /// Whether it belongs to a spread, and is for the router at the link's other end.
     pub(crate) fn is_parcel(&self) -> bool {
         use Kind::*;
-        matches!(self.kind(), Some(PartOfParcel | EndOfParcel | Ready))
+        matches!(self.kind(), Some(PartOfHopMessage | EndOfHopMessage | Ready))
     }
 
     pub(crate) fn is_piece(&self) -> bool {

@@ -8,7 +8,7 @@ use hashferry_control::{Caching, Cut, Edit};
 use crate::bounds::{ALIGNED_EDIT_BYTES, BLOCK_BYTES};
 use crate::data_file::Extent;
 use crate::live::Store;
-use crate::parcel::{Kind, Parcel, without_point};
+use crate::shipment::{Kind, Shipment, without_point};
 use crate::tiers::Tier;
 
 impl Extent {
@@ -28,7 +28,7 @@ impl Extent {
 /// Puts a cut's bytes on the disk as they come, in pieces of any size, with no buffer of its own.
 pub struct CutWriter {
     store: Arc<Store>,
-    parcel: Parcel,
+    shipment: Shipment,
     /// By edit.
     tiers: Vec<Tier>,
     /// The edit under way, and how many of its bytes have room.
@@ -62,7 +62,7 @@ impl CutWriter {
         };
         Self {
             store,
-            parcel: Parcel { kind, rank, cut, appended: Vec::new() },
+            shipment: Shipment { kind, rank, cut, appended: Vec::new() },
             tiers,
             edit: 0,
             reserved_bytes: 0,
@@ -71,7 +71,7 @@ impl CutWriter {
     }
 
     pub fn kind(&self) -> Kind {
-        self.parcel.kind
+        self.shipment.kind
     }
 
     pub fn missing_bytes(&self) -> u64 {
@@ -80,7 +80,7 @@ impl CutWriter {
 
     /// The bytes up to the end of the block under way, if one is. Pieces that end there keep the writes aligned.
     pub fn open_block_bytes(&self) -> Option<usize> {
-        let block = &self.parcel.appended.last()?.block;
+        let block = &self.shipment.appended.last()?.block;
         Some((block.bytes - block.used.end) as usize).filter(|bytes| *bytes > 0)
     }
 
@@ -88,7 +88,7 @@ impl CutWriter {
     pub fn write(&mut self, mut bytes: &[u8]) -> io::Result<()> {
         self.missing_bytes -= bytes.len() as u64;
         while !bytes.is_empty() {
-            match self.parcel.appended.last_mut() {
+            match self.shipment.appended.last_mut() {
                 Some(extent) if extent.block.used.end < extent.block.bytes => bytes = extent.fill(bytes)?,
                 _ => self.reserve_block()?,
             }
@@ -97,22 +97,22 @@ impl CutWriter {
     }
 
     fn reserve_block(&mut self) -> io::Result<()> {
-        while self.reserved_bytes == self.parcel.cut.edits[self.edit].append_bytes {
+        while self.reserved_bytes == self.shipment.cut.edits[self.edit].append_bytes {
             (self.edit, self.reserved_bytes) = (self.edit + 1, 0);
         }
-        let edit = &self.parcel.cut.edits[self.edit];
+        let edit = &self.shipment.cut.edits[self.edit];
         let bytes = (edit.append_bytes - self.reserved_bytes).min(BLOCK_BYTES as u64);
         let alignment = if edit.append_bytes >= ALIGNED_EDIT_BYTES { BLOCK_BYTES as u64 } else { 1 };
-        self.parcel.appended.push(self.store.reserve(self.tiers[self.edit], bytes as u32, alignment)?);
+        self.shipment.appended.push(self.store.reserve(self.tiers[self.edit], bytes as u32, alignment)?);
         self.reserved_bytes += bytes;
-        if !matches!(self.parcel.kind, Kind::Deposit(_)) {
-            self.store.note_block_of(self.parcel.cut.safe_point);
+        if !matches!(self.shipment.kind, Kind::Deposit(_)) {
+            self.store.note_block_of(self.shipment.cut.safe_point);
         }
         Ok(())
     }
 
     /// The cut, once no bytes are missing.
-    pub fn finish(self) -> Parcel {
-        self.parcel
+    pub fn finish(self) -> Shipment {
+        self.shipment
     }
 }

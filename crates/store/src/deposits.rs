@@ -10,7 +10,7 @@ use hashferry_control::Edit;
 
 use crate::data_file::{self, Extent};
 use crate::live::{Part, State, Store, misuse};
-use crate::parcel::Parcel;
+use crate::shipment::Shipment;
 
 /// What deposits have made of a stream: its first bytes as of the last cut, and then others.
 pub struct Deposited {
@@ -43,17 +43,17 @@ fn split(range: &Range<u64>, at: u64) -> (Range<u64>, Range<u64>) {
 impl Part {
     /// Where a range of a stream lies after so many of the pending cuts.
     fn locate_after(&self, cuts: usize, stream: &str, mut range: Range<u64>) -> Vec<Extent> {
-        let edits_it = |parcel: &Parcel| parcel.cut.edits.iter().any(|edit| edit.stream == stream);
+        let edits_it = |shipment: &Shipment| shipment.cut.edits.iter().any(|edit| edit.stream == stream);
         let Some(last) = self.pending.range(..cuts).rposition(edits_it).filter(|_| !range.is_empty()) else {
             return data_file::slice(self.base.get(stream).map_or(&[], Vec::as_slice), range);
         };
-        let (parcel, mut extents, mut offset) = (&self.pending[last], Vec::new(), 0);
-        for edit in &parcel.cut.edits {
+        let (shipment, mut extents, mut offset) = (&self.pending[last], Vec::new(), 0);
+        for edit in &shipment.cut.edits {
             if edit.stream == stream {
                 let (first, (kept, rest)) = (edit.keep.start, split(&range, edit.keep.end - edit.keep.start));
                 let (new, rest) = split(&rest, edit.append_bytes);
                 extents.extend(self.locate_after(last, stream, first + kept.start..first + kept.end));
-                extents.extend(data_file::slice(&parcel.appended, offset + new.start..offset + new.end));
+                extents.extend(data_file::slice(&shipment.appended, offset + new.start..offset + new.end));
                 range = rest;
             }
             offset += edit.append_bytes;
@@ -63,7 +63,7 @@ impl Part {
 }
 
 impl State {
-    pub fn add_deposit(&mut self, Parcel { rank, cut, appended, .. }: Parcel) -> io::Result<()> {
+    pub fn add_deposit(&mut self, Shipment { rank, cut, appended, .. }: Shipment) -> io::Result<()> {
         let part = self.part(rank)?;
         let [edit] = &cut.edits[..] else { return Err(misuse(format!("a deposit of rank {rank} is not one edit"))) };
         let kept_bytes = part.lengths.get(&edit.stream).copied().unwrap_or(0);
@@ -82,24 +82,24 @@ impl State {
     }
 
     /// Rewrites a cut as if it had brought the deposits of the streams that it edits.
-    pub fn fold_deposits(&mut self, parcel: &mut Parcel) -> io::Result<()> {
-        let (brought, mut offset) = (std::mem::take(&mut parcel.appended), 0);
+    pub fn fold_deposits(&mut self, shipment: &mut Shipment) -> io::Result<()> {
+        let (brought, mut offset) = (std::mem::take(&mut shipment.appended), 0);
         let mut copied_bytes = 0;
-        for edits in parcel.cut.edits.chunk_by_mut(|a, b| a.stream == b.stream) {
+        for edits in shipment.cut.edits.chunk_by_mut(|a, b| a.stream == b.stream) {
             let start = offset;
             offset += edits.iter().map(|edit| edit.append_bytes).sum::<u64>();
-            let Some(mut deposited) = self.part(parcel.rank)?.deposited.remove(&edits[0].stream) else { continue };
+            let Some(mut deposited) = self.part(shipment.rank)?.deposited.remove(&edits[0].stream) else { continue };
             let [edit] = edits else {
-                return Err(misuse(format!("rank {} edits a stream with deposits twice in a cut", parcel.rank)));
+                return Err(misuse(format!("rank {} edits a stream with deposits twice in a cut", shipment.rank)));
             };
             self.live_bytes -= deposited.tail_bytes;
-            self.note_dead(deposited.shorten(parcel.rank, edit)?);
+            self.note_dead(deposited.shorten(shipment.rank, edit)?);
             (edit.keep, edit.append_bytes) = (0..deposited.kept_bytes, deposited.tail_bytes + edit.append_bytes);
             deposited.tail.iter().for_each(|extent| extent.data_file.note_cut());
-            parcel.appended.extend(data_file::slice(&brought, copied_bytes..start).into_iter().chain(deposited.tail));
+            shipment.appended.extend(data_file::slice(&brought, copied_bytes..start).into_iter().chain(deposited.tail));
             copied_bytes = start;
         }
-        parcel.appended.extend(data_file::slice(&brought, copied_bytes..offset));
+        shipment.appended.extend(data_file::slice(&brought, copied_bytes..offset));
         Ok(())
     }
 }

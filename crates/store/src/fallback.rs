@@ -9,8 +9,8 @@ use hashferry_control::{Cut, Edit};
 
 use crate::data_file::{self, Extent, Streams};
 use crate::live::{Part, Store, misuse};
-use crate::parcel::{Kind, Parcel};
 use crate::record::Commit;
+use crate::shipment::{Kind, Shipment};
 
 /// What a rank keeps while its base is at a local save.
 pub(super) struct Fallback {
@@ -71,7 +71,7 @@ impl Part {
     }
 
     /// Returns the bytes that the save drops.
-    fn settle_save(&mut self, Parcel { cut, appended, .. }: Parcel) -> u64 {
+    fn settle_save(&mut self, Shipment { cut, appended, .. }: Shipment) -> u64 {
         let committed = self.fallback.take().map_or_else(|| self.base.clone(), |fallback| fallback.streams);
         let (old_lengths, edits) = (data_file::lengths(&self.base), cut.edits.clone());
         data_file::apply(&mut self.base, cut, appended);
@@ -98,22 +98,22 @@ impl Part {
 
 impl Store {
     /// What the buddy must get for the cut that a rank has just added.
-    pub fn second_copy(&self, rank: u32) -> Parcel {
+    pub fn second_copy(&self, rank: u32) -> Shipment {
         let state = self.state();
         let part = &state.parts[&rank];
         let last = part.pending.back().expect("a cut stays pending until the buddy has voted");
-        let with = |kind, (edits, appended)| Parcel { kind, rank, cut: Cut { edits, ..last.cut }, appended };
+        let with = |kind, (edits, appended)| Shipment { kind, rank, cut: Cut { edits, ..last.cut }, appended };
         if last.kind == Kind::LocalSave {
             return with(Kind::Mark, Default::default());
         }
         let earlier = part.pending.len() - 1;
-        let copied = part.pending.range(..earlier).rposition(|parcel| parcel.kind == Kind::Cut);
+        let copied = part.pending.range(..earlier).rposition(|shipment| shipment.kind == Kind::Cut);
         if copied.map_or(earlier == 0 && part.fallback.is_none(), |place| place + 1 == earlier) {
             return last.clone();
         }
         let after = |place: usize| {
             let (mut streams, cuts) = (part.base.clone(), part.pending.range(..=place).cloned());
-            cuts.for_each(|parcel| data_file::apply(&mut streams, parcel.cut, parcel.appended));
+            cuts.for_each(|shipment| data_file::apply(&mut streams, shipment.cut, shipment.appended));
             streams
         };
         with(Kind::Cut, difference(copied.map(after).as_ref().unwrap_or(part.committed()), &after(earlier)))
@@ -130,9 +130,9 @@ impl Store {
         let state = &mut *self.state();
         let (count, mut dead_bytes) = (state.take_points(save), state.drop_leaving());
         for (rank, part) in &mut state.parts {
-            for parcel in Vec::from_iter(part.pending.drain(..count.min(part.pending.len()))) {
-                match parcel.kind {
-                    Kind::LocalSave => dead_bytes += part.settle_save(parcel),
+            for shipment in Vec::from_iter(part.pending.drain(..count.min(part.pending.len()))) {
+                match shipment.kind {
+                    Kind::LocalSave => dead_bytes += part.settle_save(shipment),
                     Kind::Mark => {}
                     _ => return Err(misuse(format!("rank {rank} saved locally before its last cut was committed"))),
                 }

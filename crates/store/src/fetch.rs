@@ -13,7 +13,7 @@ use crate::data_file::{self, Extent, Streams};
 use crate::fallback::difference;
 use crate::inventory::Inventory;
 use crate::live::{State, Store, misuse};
-use crate::parcel::{Kind, Parcel, without_point};
+use crate::shipment::{Kind, Shipment, without_point};
 use crate::stock::{BlockName, Request, Stock};
 
 /// The streams that the cut starts from, as the parts that they use of stocked blocks.
@@ -23,7 +23,7 @@ type Stocked = Vec<(String, Vec<(BlockName, Range<u32>)>)>;
 pub(super) struct Difference {
     committed_rank: u32,
     stocked: Streams,
-    parcel: Parcel,
+    shipment: Shipment,
 }
 
 fn followed_by(mut streams: Streams, more: Streams) -> Streams {
@@ -35,10 +35,10 @@ impl State {
     fn apply_differences(&mut self) {
         let origin = &mut self.origin;
         let ready: Vec<_> = self.differences.extract_if(.., |it| origin.contains_key(&it.committed_rank)).collect();
-        for Difference { committed_rank, stocked, parcel } in ready {
+        for Difference { committed_rank, stocked, shipment } in ready {
             let mut streams = followed_by(origin[&committed_rank].clone(), stocked);
-            data_file::apply(&mut streams, parcel.cut, parcel.appended);
-            origin.insert(parcel.rank, streams);
+            data_file::apply(&mut streams, shipment.cut, shipment.appended);
+            origin.insert(shipment.rank, streams);
         }
     }
 }
@@ -76,7 +76,7 @@ impl Inventory {
             let committed = committed_rank.map(|rank| self.parts[&rank].clone()).unwrap_or_default();
             let (edits, appended) = difference(&followed_by(committed, held), streams);
             to.write_all(&wire::encode(&(committed_rank, stocked)))?;
-            Parcel { kind: Kind::Whole, rank, cut: without_point(edits), appended }.send(to, &mut buffer)?;
+            Shipment { kind: Kind::Whole, rank, cut: without_point(edits), appended }.send(to, &mut buffer)?;
         }
         to.flush()
     }
@@ -105,13 +105,13 @@ impl Store {
         for _ in &request.ranks {
             let (committed_rank, stocked) = wire::receive(&mut *from)?;
             let mut stocked = self.find_stocked(source, stocked)?;
-            let parcel = Parcel::receive(from, self, &mut buffer)?;
+            let shipment = Shipment::receive(from, self, &mut buffer)?;
             let state = &mut *self.state();
             match committed_rank {
-                Some(committed_rank) => state.differences.push(Difference { committed_rank, stocked, parcel }),
+                Some(committed_rank) => state.differences.push(Difference { committed_rank, stocked, shipment }),
                 None => {
-                    data_file::apply(&mut stocked, parcel.cut, parcel.appended);
-                    state.origin.insert(parcel.rank, stocked);
+                    data_file::apply(&mut stocked, shipment.cut, shipment.appended);
+                    state.origin.insert(shipment.rank, stocked);
                 }
             }
             state.apply_differences();

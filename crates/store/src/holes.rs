@@ -73,7 +73,7 @@ impl State {
         let mut uses = BTreeMap::<DataFileId, Use>::new();
         let unsettled = self.parts.values().flat_map(|part| {
             let deposits = part.deposited.values().flat_map(|deposited| &deposited.tail);
-            part.pending.iter().flat_map(|parcel| &parcel.appended).chain(deposits)
+            part.pending.iter().flat_map(|shipment| &shipment.appended).chain(deposits)
         });
         for extent in self.all_streams().flat_map(|streams| streams.values().flatten()).chain(unsettled) {
             uses.entry(extent.data_file.id).or_default().add(extent);

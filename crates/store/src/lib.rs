@@ -5,7 +5,7 @@
 //! | exports | what they are |
 //! | --- | --- |
 //! | [`JobRunner`], [`Job`], [`Done`] | the work that the protocol asks of a disk, in order |
-//! | [`Store`], [`CutWriter`], [`Plot`], [`Parcel`], [`Extent`] | one attempt's streams: cuts and deposits go in, and copies and reads come out |
+//! | [`Store`], [`CutWriter`], [`Plot`], [`Shipment`], [`Extent`] | one attempt's streams: cuts and deposits go in, and copies and reads come out |
 //! | [`Inventory`], [`Findings`] | what a machine has of a commit, and whether it is whole |
 //! | [`Stock`], [`Pass`], [`Request`] | blocks that are copied from a running job, so that the next attempt need not fetch them |
 //! | [`Ledger`], [`Record`], [`Commit`], [`Epoch`] | a machine's promises, and the last commit that it knows |
@@ -42,7 +42,6 @@ mod live;
 mod losses;
 mod mutation;
 mod origin;
-mod parcel;
 mod parity;
 mod plot;
 #[cfg(any(test, feature = "simulation"))]
@@ -53,6 +52,7 @@ mod record;
 mod remote;
 mod save;
 mod shares;
+mod shipment;
 mod shrinkage;
 mod stake;
 mod stall_detector;
@@ -79,7 +79,6 @@ pub use job_runner::{Done, Job, JobRunner, Standing};
 pub use ledger::Ledger;
 pub use lineage::Lineage;
 pub use live::{Point, Store, misuse, uneven_safe_points};
-pub use parcel::{Kind, Parcel};
 pub use parity::{Announcement, Changes, CoverName, CoverSizes, Exchange, Rebuild, Set};
 pub use plot::Plot;
 pub use real_disk::{NoDisk, RealDisk};
@@ -87,6 +86,7 @@ pub use recap::{FoundRecap, Recap};
 pub use record::{Commit, Epoch, Record};
 pub use remote::{RemoteFiles, is_local};
 pub use save::{Resumed, Save, number_beside};
+pub use shipment::{Kind, Shipment};
 pub use stake::{Results, Stake};
 pub use stall_detector::StallDetector;
 pub use stock::{Pass, Request, Stock};

@@ -18,10 +18,10 @@ use super::fallback::Fallback;
 use super::index::{Entry, places};
 use super::late_copy::LateCopy;
 use super::losses::Losses;
-use super::parcel::{Kind, Parcel};
 use super::parity::{Cover, Covers};
 use super::record::{Commit, Epoch};
 use super::save::{Resumed, number_beside};
+use super::shipment::{Kind, Shipment};
 use super::tiers::Tier;
 use crate::bounds::{HEAVY_FILE_WORK_BYTES, MAX_IO_THREADS};
 use crate::check::Trust;
@@ -50,7 +50,7 @@ pub(super) struct Part {
     /// In the latter case.
     pub fallback: Option<Fallback>,
     /// The cuts since.
-    pub pending: VecDeque<Parcel>,
+    pub pending: VecDeque<Shipment>,
     /// Each stream's length after the last of them.
     pub lengths: BTreeMap<String, u64>,
     /// The streams that have had deposits since the last cut that edited them.
@@ -248,25 +248,25 @@ impl Store {
         self.state().is_closed = true;
     }
 
-    /// Adds a parcel that was made in `epoch`. Returns whether there is now more to vote for.
+    /// Adds a shipment that was made in `epoch`. Returns whether there is now more to vote for.
     ///
     /// # Errors
     /// `InvalidInput` if the solver has broken the rules of cutting.
-    pub fn add_cut(&self, epoch: Epoch, mut parcel: Parcel) -> io::Result<bool> {
+    pub fn add_cut(&self, epoch: Epoch, mut shipment: Shipment) -> io::Result<bool> {
         let state = &mut *self.state();
         if epoch != self.epoch && !Mutation::SkipEpochCheck.is_active() {
             return Err(io::Error::new(io::ErrorKind::ConnectionAborted, "a cut of an older attempt"));
         }
-        let level = match parcel.kind {
-            Kind::Deposit(_) => return state.add_deposit(parcel).map(|()| false),
-            Kind::Whole => return state.add_late_copy(parcel).map(|()| false),
-            Kind::Mend => return self.mend(state, parcel),
-            Kind::Mark if !parcel.cut.edits.is_empty() => return Err(misuse("a mark has edits".into())),
+        let level = match shipment.kind {
+            Kind::Deposit(_) => return state.add_deposit(shipment).map(|()| false),
+            Kind::Whole => return state.add_late_copy(shipment).map(|()| false),
+            Kind::Mend => return self.mend(state, shipment),
+            Kind::Mark if !shipment.cut.edits.is_empty() => return Err(misuse("a mark has edits".into())),
             Kind::LocalSave | Kind::Mark => Level::LocalSave,
             Kind::Cut => Level::Commit,
         };
-        state.fold_deposits(&mut parcel)?;
-        let (rank, Cut { safe_point, round, obeyed, awaited, .. }) = (parcel.rank, parcel.cut.clone());
+        state.fold_deposits(&mut shipment)?;
+        let (rank, Cut { safe_point, round, obeyed, awaited, .. }) = (shipment.rank, shipment.cut.clone());
         let parts = state.parts.len();
         let part = state.parts.get_mut(&rank).ok_or_else(|| not_kept(rank))?;
         let place = part.pending.len();
@@ -290,7 +290,7 @@ impl Store {
                 "at safe point {safe_point}, only one of rank {rank} and another has committed"
             )));
         }
-        for edits in parcel.cut.edits.chunk_by(|a, b| a.stream == b.stream) {
+        for edits in shipment.cut.edits.chunk_by(|a, b| a.stream == b.stream) {
             let stream = &edits[0].stream;
             let (old_bytes, mut new_bytes) = (part.lengths.remove(stream).unwrap_or(0), 0);
             for Edit { keep, append_bytes, .. } in edits {
@@ -307,9 +307,9 @@ impl Store {
             }
         }
         if level == Level::Commit {
-            part.fold_late_copy(&mut parcel)?;
+            part.fold_late_copy(&mut shipment)?;
         }
-        part.pending.push_back(parcel);
+        part.pending.push_back(shipment);
         *arrived += 1;
         Ok(*arrived == parts || Mutation::VoteEarly.is_active())
     }
@@ -324,15 +324,15 @@ impl Store {
 
     /// The index entries for some of a rank's pending cuts.
     pub(super) fn cut_entries(&self, rank: u32, places_in_schedule: Range<usize>) -> Vec<Entry> {
-        let entry = |parcel: &Parcel| Entry::Cut {
+        let entry = |shipment: &Shipment| Entry::Cut {
             rank,
             processes: self.processes,
-            cut: parcel.cut.clone(),
-            appended: places(&parcel.appended),
+            cut: shipment.cut.clone(),
+            appended: places(&shipment.appended),
         };
         let state = self.state();
         let pending = state.parts[&rank].pending.iter().take(places_in_schedule.end).skip(places_in_schedule.start);
-        pending.filter(|parcel| parcel.kind != Kind::Mark).map(entry).collect()
+        pending.filter(|shipment| shipment.kind != Kind::Mark).map(entry).collect()
     }
 
     pub(super) fn ranks(&self) -> Vec<u32> {
@@ -377,9 +377,9 @@ impl Store {
             part.late_copy = None;
             dead_bytes += part.fallback.take().map_or(0, |fallback| bytes(&fallback.streams));
             let mut bytes_in = bytes(&part.base);
-            for parcel in part.pending.drain(..count.min(part.pending.len())) {
-                bytes_in += data_file::length(&parcel.appended);
-                data_file::apply(&mut part.base, parcel.cut, parcel.appended);
+            for shipment in part.pending.drain(..count.min(part.pending.len())) {
+                bytes_in += data_file::length(&shipment.appended);
+                data_file::apply(&mut part.base, shipment.cut, shipment.appended);
             }
             dead_bytes += bytes_in - bytes(&part.base);
         }

@@ -11,7 +11,7 @@ use std::sync::{Mutex, PoisonError};
 
 use crate::data_file::{self, DataFileId, Extent, Streams};
 use crate::live::{Part, Point, State, Store, misuse};
-use crate::parcel::Parcel;
+use crate::shipment::Shipment;
 
 #[derive(Default)]
 pub(super) struct Losses {
@@ -47,8 +47,8 @@ impl Part {
     /// Its state after so many of the pending cuts.
     pub fn after(&self, cuts: usize) -> Streams {
         let mut streams = self.base.clone();
-        for parcel in self.pending.iter().take(cuts) {
-            data_file::apply(&mut streams, parcel.cut.clone(), parcel.appended.clone());
+        for shipment in self.pending.iter().take(cuts) {
+            data_file::apply(&mut streams, shipment.cut.clone(), shipment.appended.clone());
         }
         streams
     }
@@ -206,11 +206,11 @@ impl Store {
     }
 
     /// Puts whole streams into the rank's last cut. Returns whether that is still to be committed.
-    pub(super) fn mend(&self, state: &mut State, mend: Parcel) -> io::Result<bool> {
+    pub(super) fn mend(&self, state: &mut State, mend: Shipment) -> io::Result<bool> {
         if mend.cut.edits.iter().any(|edit| !edit.keep.is_empty()) {
             return Err(misuse(format!("rank {} keeps bytes of a stream that it mends", mend.rank)));
         }
-        let Some(Parcel { cut, appended, .. }) = state.part(mend.rank)?.pending.back_mut() else { return Ok(false) };
+        let Some(Shipment { cut, appended, .. }) = state.part(mend.rank)?.pending.back_mut() else { return Ok(false) };
         let (old, mut end) = (std::mem::take(appended), 0);
         cut.edits.retain(|edit| {
             let stays = mend.cut.edits.iter().all(|other| other.stream != edit.stream);

@@ -13,7 +13,7 @@ use hashferry_control::{BLOCK_BYTES, Caching, Edit};
 use crate::data_file::{Block, DataFile, Extent};
 use crate::disk::DiskFile;
 use crate::live::{Store, misuse};
-use crate::parcel::{Kind, Parcel, without_point};
+use crate::shipment::{Kind, Shipment, without_point};
 
 pub struct Plot {
     data_file: Arc<DataFile>,
@@ -68,7 +68,7 @@ impl Plot {
         self.shared.iter().try_for_each(|shared| data_file.file.take_write(shared, start..end))?;
         data_file.note_write();
         store.written_bytes.fetch_add(edit.append_bytes, Relaxed);
-        store.state().add_deposit(Parcel {
+        store.state().add_deposit(Shipment {
             kind: Kind::Deposit(data_file.caching),
             rank,
             cut: without_point(vec![edit]),

@@ -8,7 +8,7 @@ use fastrand::Rng;
 use hashferry_control::{Caching, Edit};
 
 use crate::data_file::read_all;
-use crate::{CutWriter, Parcel, Store};
+use crate::{CutWriter, Shipment, Store};
 
 /// A rank's streams.
 pub type Content = BTreeMap<String, Vec<u8>>;
@@ -60,7 +60,7 @@ impl Shelves {
         content: &Content,
         rng: &mut Rng,
         most_bytes: usize,
-    ) -> io::Result<Parcel> {
+    ) -> io::Result<Shipment> {
         let stream = format!("shelf {}", rng.u8(..2));
         let bytes = self.0.entry(stream.clone()).or_insert_with(|| content.get(&stream).cloned().unwrap_or_default());
         let (edit, new) = shorten_and_extend(stream, bytes, rng, most_bytes);

@@ -1,4 +1,4 @@
-//! The store on its own: long lives of large cuts, and files or parcels of any content.
+//! The store on its own: long lives of large cuts, and files or shipments of any content.
 
 mod holes;
 mod parity;
@@ -252,10 +252,10 @@ fn data_bytes(folder: &Folder) -> u64 {
     names.map(|name| folder.open(&name, false).unwrap().bytes().unwrap()).sum()
 }
 
-fn ship(parcel: Parcel, to: &Arc<Store>) {
+fn ship(shipment: Shipment, to: &Arc<Store>) {
     let mut bytes = Vec::new();
-    parcel.send(&mut bytes, &mut Vec::new()).unwrap();
-    to.add_cut(to.epoch, Parcel::receive(&mut &bytes[..], to, &mut Vec::new()).unwrap()).unwrap();
+    shipment.send(&mut bytes, &mut Vec::new()).unwrap();
+    to.add_cut(to.epoch, Shipment::receive(&mut &bytes[..], to, &mut Vec::new()).unwrap()).unwrap();
 }
 
 #[test]
@@ -278,7 +278,7 @@ fn deposits_and_local_saves_read_back_at_any_time_and_reach_both_copies_of_a_com
                 let kind = if (1..=12).contains(&(step % 24)) { Kind::LocalSave } else { Kind::Cut };
                 let safe_point = attempts[0].safe_point + 1;
                 for ((rank, content), shelves) in (0..).zip(&mut contents).zip(&mut shelves) {
-                    let parcel = if step % 4 > 0 {
+                    let shipment = if step % 4 > 0 {
                         shelves.deposit((store, rank), content, &mut rng, most_bytes).unwrap()
                     } else {
                         let (edits, bytes) = shelves.cut(content, &mut rng, most_bytes);
@@ -286,17 +286,17 @@ fn deposits_and_local_saves_read_back_at_any_time_and_reach_both_copies_of_a_com
                         let mut writer = CutWriter::of_kind(kind, store.clone(), rank, cut);
                         writer.write(&bytes).map(|()| writer.finish()).unwrap()
                     };
-                    store.add_cut(store.epoch, parcel).unwrap();
+                    store.add_cut(store.epoch, shipment).unwrap();
                     backlog.extend((step % 4 == 0).then(|| store.second_copy(rank)));
                     shelves.check(store, rank, &mut rng).unwrap();
-                    (rng.u8(..3) == 0).then(|| backlog.pop_front().map(|parcel| ship(parcel, buddy)));
+                    (rng.u8(..3) == 0).then(|| backlog.pop_front().map(|shipment| ship(shipment, buddy)));
                 }
                 attempts.iter_mut().for_each(|attempt| attempt.safe_point = safe_point);
                 if step % 4 == 0 && kind == Kind::LocalSave && rng.bool() {
-                    backlog.drain(..).for_each(|parcel| ship(parcel, buddy));
+                    backlog.drain(..).for_each(|shipment| ship(shipment, buddy));
                     attempts.iter_mut().for_each(Attempt::settle_local_save);
                 } else if step % 24 == 0 {
-                    backlog.drain(..).for_each(|parcel| ship(parcel, buddy));
+                    backlog.drain(..).for_each(|shipment| ship(shipment, buddy));
                     attempts.iter_mut().for_each(|attempt| _ = attempt.commit_cuts());
                 }
             }
@@ -317,8 +317,8 @@ fn deposits_are_written_once_and_give_their_disk_back_when_no_commit_needs_them(
             let kind = if safe_point == 0 { Kind::Deposit(Caching::WriteThrough) } else { Kind::Cut };
             let cut = Cut { safe_point, round: 0, edits, awaited: false, obeyed: 0 };
             let mut writer = CutWriter::of_kind(kind, store.clone(), rank, cut);
-            let parcel = writer.write(&vec![1; append_bytes as usize]).map(|()| writer.finish()).unwrap();
-            store.add_cut(store.epoch, parcel).unwrap();
+            let shipment = writer.write(&vec![1; append_bytes as usize]).map(|()| writer.finish()).unwrap();
+            store.add_cut(store.epoch, shipment).unwrap();
         }
         if safe_point > 0 {
             attempt.safe_point = safe_point;
@@ -409,8 +409,8 @@ fn deposits_and_cuts_of_any_shape_are_refused_or_leave_streams_of_their_length()
                 vec![1; 16],
             ]
             .concat();
-            let parcel = Parcel::receive(&mut &bytes[..], &store, &mut Vec::new());
-            if parcel.and_then(|parcel| store.add_cut(store.epoch, parcel)).is_err() {
+            let shipment = Shipment::receive(&mut &bytes[..], &store, &mut Vec::new());
+            if shipment.and_then(|shipment| store.add_cut(store.epoch, shipment)).is_err() {
                 break;
             }
             for edits in edits.chunk_by(|a, b| a.stream == b.stream) {
@@ -459,14 +459,14 @@ fn a_damaged_file_never_yields_wrong_bytes() {
 }
 
 #[test]
-fn a_parcel_that_is_cut_short_is_refused() {
+fn a_shipment_that_is_cut_short_is_refused() {
     let (dir, mut rng) = (tempfile::tempdir().unwrap(), Rng::with_seed(5));
     let folder = folder_in(dir.path());
     let mut attempt = Attempt::begin(&folder);
     let commit = attempt.commit(&mut vec![Content::new(); RANKS as usize], 3, 40, &mut rng);
     let mut good = Vec::new();
-    Parcel::whole(1, &Inventory::survey(&folder, commit).parts[&1]).send(&mut good, &mut Vec::new()).unwrap();
-    let is_taken = |bytes: &[u8]| Parcel::receive(&mut &*bytes, &attempt.store, &mut Vec::new()).is_ok();
+    Shipment::whole(1, &Inventory::survey(&folder, commit).parts[&1]).send(&mut good, &mut Vec::new()).unwrap();
+    let is_taken = |bytes: &[u8]| Shipment::receive(&mut &*bytes, &attempt.store, &mut Vec::new()).is_ok();
     assert!(is_taken(&good));
     assert!((0..good.len()).all(|bytes| !is_taken(&good[..bytes])));
 }

@@ -41,7 +41,7 @@ fn covered_data_files(state: &State) -> BTreeSet<DataFileId> {
 fn movable_bytes(state: &State) -> BTreeMap<DataFileId, u64> {
     let mut live_bytes = BTreeMap::<DataFileId, u64>::new();
     for part in state.parts.values() {
-        let pending = part.pending.iter().flat_map(|parcel| &parcel.appended);
+        let pending = part.pending.iter().flat_map(|shipment| &shipment.appended);
         for extent in part.base.values().flatten().chain(pending) {
             *live_bytes.entry(extent.data_file.id).or_default() += extent.bytes();
         }

@@ -1,4 +1,4 @@
-//! A parcel as bytes on a connection.
+//! A shipment as bytes on a connection.
 
 use std::io::{self, Read, Write};
 use std::sync::Arc;
@@ -7,7 +7,7 @@ use hashferry_control::wire;
 
 use super::cut_writer::CutWriter;
 use super::live::Store;
-use super::parcel::Parcel;
+use super::shipment::Shipment;
 use crate::bounds::{BLOCK_BYTES, piece_bytes};
 
 /// Lets a buffer grow to the pieces in which so many bytes move. It never shrinks, so both ends of a link keep in step.
@@ -18,7 +18,7 @@ pub fn fit_buffer(buffer: &mut Vec<u8>, all_bytes: u64) -> &mut [u8] {
     buffer
 }
 
-impl Parcel {
+impl Shipment {
     /// Writes the cut, and its bytes as their checksums on the disk confirm them. The connection checks them from there.
     pub fn send(&self, to: &mut impl Write, buffer: &mut Vec<u8>) -> io::Result<()> {
         to.write_all(&wire::encode(&(self.rank, &self.cut, self.kind)))?;
@@ -34,7 +34,7 @@ impl Parcel {
 }
 
 impl CutWriter {
-    pub(crate) fn fill_from(mut self, from: &mut impl Read, buffer: &mut Vec<u8>) -> io::Result<Parcel> {
+    pub(crate) fn fill_from(mut self, from: &mut impl Read, buffer: &mut Vec<u8>) -> io::Result<Shipment> {
         let buffer = fit_buffer(buffer, self.missing_bytes());
         while self.missing_bytes() > 0 {
             let room = self.missing_bytes().min(buffer.len() as u64) as usize;

@@ -141,7 +141,7 @@ impl Attempt {
             site.io_threads(),
             rank_listener,
             fixtures.payload.clone(),
-            move |post, news| inbox.send(Input::Rank { crew: number, post, news }),
+            move |local_rank, news| inbox.send(Input::Rank { crew: number, local_rank, news }),
         )?;
         let inbox = fixtures.inbox.clone();
         let tell_leader = move |entries| inbox.send(Input::Listed(epoch, entries));
@@ -260,13 +260,13 @@ impl Attempt {
     /// Returns what only the agent's loop can act on.
     pub fn note(
         &mut self,
-        post: usize,
+        local_rank: usize,
         news: News,
         fixtures: &mut Fixtures,
         view: &mut CrewView,
         now: Duration,
     ) -> Option<Noted> {
-        let news = self.tally.note(&self.crew, post, news, view, now);
+        let news = self.tally.note(&self.crew, local_rank, news, view, now);
         // The job cannot go on without any part of a recap.
         view.refused_request.take_if(|(id, _)| self.recapping.has_id(*id));
         let event = match news? {

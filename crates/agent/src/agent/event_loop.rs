@@ -27,7 +27,7 @@ use super::disk_thread::DiskThread;
 use super::failed_disk::FailedDisk;
 use super::fixtures::Fixtures;
 use super::input::Input;
-use super::loan::Loan;
+use super::lender::Lender;
 use super::stage::Stage;
 use super::status_writer::StatusWriter;
 use crate::bounds::{FAREWELL, MAX_EXPLAINED_MACHINES, NAPS_PER_BEAT, disk_patience, pause_between_steps};
@@ -35,7 +35,7 @@ use crate::clients::{FIRST_CLIENT_TOKEN, Reception};
 use crate::drain::DrainListener;
 use crate::launcher_messages::{FromLauncher, ToLauncher};
 use crate::mailbox::EventQueue;
-use crate::net::{Arrival, Endpoint, Mesh, Probe, Purpose, Stocking};
+use crate::net::{Arrival, Endpoint, Mesh, Pinger, Purpose, Stocking};
 use crate::ranks::{News, Teardown};
 use crate::{Culprit, Error, ErrorKind, Event, Fault, Pace, system};
 
@@ -62,7 +62,7 @@ pub struct Agent<'a> {
     timelines: timelines::Timelines,
     watching: watching::Watching,
     failed_disk: Option<FailedDisk>,
-    loan: Option<Loan>,
+    lender: Option<Lender>,
     /// The pass over its stock that is under way.
     pass: Option<Stocking>,
     attempt: Option<Attempt>,
@@ -118,7 +118,7 @@ impl<'a> Agent<'a> {
             attempt: None,
             last_crew: None,
             failed_disk: None,
-            loan: None,
+            lender: None,
             pass: None,
             mismatch: None,
             spawned: None,
@@ -230,7 +230,7 @@ impl<'a> Agent<'a> {
                 let _ = self.fixtures.outbox.send(ToLauncher::Forgiven(forgiven));
             }
             self.reception.beat(self.config.timeout, now);
-            self.loan.iter().for_each(Loan::beat);
+            self.lender.iter().for_each(Lender::beat);
             if self.drain_listener.as_mut().is_some_and(DrainListener::has_news) {
                 self.ask_to_leave();
             }
@@ -273,7 +273,7 @@ impl<'a> Agent<'a> {
         let (works, is_needed) = (disk.works(), self.node.is_in_charge());
         self.node.note_look_at_disk(works);
         if works
-            && (self.node.is_short_of_machines() || (now >= disk.probation_end && self.loan.is_none()))
+            && (self.node.is_short_of_machines() || (now >= disk.probation_end && self.lender.is_none()))
             && (!is_needed || self.node.may_start_afresh(now))
         {
             self.exit = Some(Exit::Retry(Box::new(self.node.standing().clone())));
@@ -385,7 +385,7 @@ impl<'a> Agent<'a> {
             return gauge.next_glimpse = None;
         }
         if let Some(view) = self.node.crew(*epoch).filter(|_| is_beat) {
-            gauge.start_probes(&self.endpoint, self.config.timeout);
+            gauge.start_pingers(&self.endpoint, self.config.timeout);
             view.strain = gauge.read(crew, mesh, idle_time, self.config.beat(), now);
             routes.note_idle(gauge.next_glimpse.is_none());
         }
@@ -470,7 +470,7 @@ impl<'a> Agent<'a> {
             }
             Action::EndExchange(number) => self.attempt.iter().for_each(|attempt| attempt.parity.end(number)),
             Action::Lend(epoch, commits) => self.disk_thread.lend(epoch, commits),
-            Action::EndLoan => self.loan = None,
+            Action::EndLoan => self.lender = None,
             Action::Check(epoch) => self.begin_check(epoch),
             Action::BeginPass { number, epoch, wants } => self.begin_pass(number, epoch, wants),
             Action::EndPass => self.pass = None,
@@ -607,13 +607,13 @@ impl<'a> Agent<'a> {
                 (Purpose::Rebuild(epoch), Some(attempt)) if epoch == attempt.epoch => {
                     attempt.copier.serve_rebuild(greeting.from.machine, stream, attempt.inventory.clone());
                 }
-                (Purpose::Probe, _) => _ = Probe::answer(stream, self.config.timeout),
+                (Purpose::Ping, _) => _ = Pinger::answer(stream, self.config.timeout),
                 (Purpose::Fetch(epoch), Some(attempt)) if epoch == attempt.epoch => {
                     attempt.copier.serve_fetch(greeting.from.machine, stream, attempt.inventory.clone());
                 }
                 (Purpose::Fetch(epoch), _) => {
-                    if let Some(loan) = self.loan.as_ref().filter(|loan| loan.epoch == epoch) {
-                        loan.serve_fetch(greeting.from.machine, stream);
+                    if let Some(lender) = self.lender.as_ref().filter(|lender| lender.epoch == epoch) {
+                        lender.serve_fetch(greeting.from.machine, stream);
                     }
                 }
                 _ => {}
@@ -684,7 +684,7 @@ impl<'a> Agent<'a> {
             }
             Input::Lent(epoch, commits, inventory) => {
                 if self.node.lent(epoch, commits, &inventory) {
-                    self.loan = Some(Loan::new(self.endpoint.clone(), epoch, inventory, self.config.beat()));
+                    self.lender = Some(Lender::new(self.endpoint.clone(), epoch, inventory, self.config.beat()));
                 }
             }
             Input::Checked(epoch, result) => self.end_check(epoch, result.as_ref().copied()),
@@ -710,12 +710,12 @@ impl<'a> Agent<'a> {
                     attempt.preview(job, check);
                 }
             }
-            Input::Rank { crew, post, news } => {
+            Input::Rank { crew, local_rank, news } => {
                 let Some(attempt) = self.attempt.as_mut().filter(|attempt| attempt.crew.number() == crew) else {
                     return;
                 };
                 let Some(view) = self.node.crew(attempt.epoch) else { return };
-                let news = match attempt.note(post, news, self.fixtures, view, now) {
+                let news = match attempt.note(local_rank, news, self.fixtures, view, now) {
                     Some(Noted::News(news)) => news,
                     Some(Noted::Event(event)) => return self.tell_of_rank_0(event),
                     None => return,

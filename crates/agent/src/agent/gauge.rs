@@ -10,7 +10,7 @@ use hashferry_protocol::{Config, Layout, STRAIN_SPAN, Strain, neighbours};
 use crate::bounds::{
     GAUGE_INTERVAL, LEAST_GAUGED_PAUSE, LONGEST_GAUGED_PAUSE_BEATS, MAX_GAUGED_RANKS, PROBED_PARTNERS, TIMED_SUM_STEPS,
 };
-use crate::net::{Endpoint, Mesh, Probe, RoundTrip};
+use crate::net::{Endpoint, Mesh, Pinger, RoundTrip};
 use crate::ranks::Crew;
 use crate::system::{self, CpuTime};
 
@@ -41,14 +41,14 @@ struct Glimpse {
 #[derive(Default)]
 struct Network {
     /// The first has none, since the agents' own links serve.
-    probes: Vec<Probe>,
+    pingers: Vec<Pinger>,
     /// With the times at which they ended.
     round_trips: VecDeque<(Duration, RoundTrip)>,
 }
 
 impl Network {
     fn round_trip(&mut self, now: Duration) -> Duration {
-        self.round_trips.extend(self.probes.iter().flat_map(Probe::take_round_trips).map(|trip| (now, trip)));
+        self.round_trips.extend(self.pingers.iter().flat_map(Pinger::take_round_trips).map(|trip| (now, trip)));
         self.round_trips.retain(|(time, _)| now - *time <= STRAIN_SPAN);
         own_round_trip(self.round_trips.iter().map(|(_, trip)| *trip).collect())
     }
@@ -97,11 +97,11 @@ impl Gauge {
     }
 
     /// Call it before each reading.
-    pub fn start_probes(&mut self, endpoint: &Arc<Endpoint>, timeout: Duration) {
+    pub fn start_pingers(&mut self, endpoint: &Arc<Endpoint>, timeout: Duration) {
         for interface in self.networks.len() - 1..endpoint.fabric.interfaces() {
-            let start = |partner: &u16| Probe::start(endpoint.clone(), *partner, interface as u16, timeout).ok();
-            let probes = self.partners.iter().take(PROBED_PARTNERS).filter_map(start).collect();
-            self.networks.push(Network { probes, ..Network::default() });
+            let start = |partner: &u16| Pinger::start(endpoint.clone(), *partner, interface as u16, timeout).ok();
+            let pingers = self.partners.iter().take(PROBED_PARTNERS).filter_map(start).collect();
+            self.networks.push(Network { pingers, ..Network::default() });
         }
     }
 
@@ -121,7 +121,7 @@ impl Gauge {
         if is_waiting {
             self.pings += 1;
             in_turn(&self.partners, self.pings).inspect(|partner| mesh.ping(**partner));
-            self.networks.iter().filter_map(|network| in_turn(&network.probes, self.pings)).for_each(Probe::ping);
+            self.networks.iter().filter_map(|network| in_turn(&network.pingers, self.pings)).for_each(Pinger::ping);
         }
     }
 
@@ -138,15 +138,15 @@ impl Gauge {
         self.next_glimpse.get_or_insert(now);
         self.counts.retain(|counts| now - counts.time <= STRAIN_SPAN);
         self.glimpses.retain(|glimpse| now - glimpse.time <= STRAIN_SPAN);
-        let posts = crew.ranks().len();
+        let local_ranks = crew.ranks().len();
         let by_name = self.partners.iter().map(|partner| mesh.sent_and_resent(*partner, now)).collect();
         let probed =
-            self.networks[1..].iter().map(|network| network.probes.iter().map(Probe::sent_and_resent).collect());
+            self.networks[1..].iter().map(|network| network.pingers.iter().map(Pinger::sent_and_resent).collect());
         self.counts.push_back(Counts {
             time: now,
-            ranks: (0..posts)
-                .step_by(posts.div_ceil(MAX_GAUGED_RANKS).max(1))
-                .map(|post| crew.cpu_time(post))
+            ranks: (0..local_ranks)
+                .step_by(local_ranks.div_ceil(MAX_GAUGED_RANKS).max(1))
+                .map(|local_rank| crew.cpu_time(local_rank))
                 .collect(),
             threads: system::own_cpu_times().collect(),
             worked_and_stolen_ticks: system::worked_and_stolen_ticks(),
@@ -167,7 +167,7 @@ impl Gauge {
             disk_busy: share(|glimpse| glimpse.is_disk_busy),
             round_trip_seconds: round_trip.as_secs_f32(),
             resent: packets.map(|(first, last)| resent(first, last)).fold(0.0, f32::max),
-            ..cpu_strain(first, last, posts)
+            ..cpu_strain(first, last, local_ranks)
         }
     }
 
@@ -191,13 +191,13 @@ fn in_turn<T>(things: &[T], turn: usize) -> Option<&T> {
     things.get(turn.checked_rem(things.len())?)
 }
 
-fn cpu_strain(first: &Counts, last: &Counts, posts: usize) -> Strain {
+fn cpu_strain(first: &Counts, last: &Counts, local_ranks: usize) -> Strain {
     let span = (last.time - first.time).max(GAUGE_INTERVAL);
     let share = |first: Duration, last: Duration| last.saturating_sub(first).div_duration_f32(span);
     let [worked, stolen] =
         [0, 1].map(|kind| last.worked_and_stolen_ticks[kind].saturating_sub(first.worked_and_stolen_ticks[kind]));
     let stretch = 1.0 + stolen as f32 / worked.max(1) as f32;
-    let weight = posts as f32 / last.ranks.len().max(1) as f32;
+    let weight = local_ranks as f32 / last.ranks.len().max(1) as f32;
     let ranks = first.ranks.iter().zip(&last.ranks).filter_map(|(first, last)| Some(((*first)?, (*last)?, weight)));
     let threads = last.threads.iter().filter_map(|(thread, last)| Some((*first.threads.get(thread)?, *last, 1.0)));
     let mut strain = Strain { stolen: 1.0 - 1.0 / stretch, ..Strain::default() };

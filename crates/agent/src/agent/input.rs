@@ -26,7 +26,7 @@ pub enum Input {
     },
     Rank {
         crew: u64,
-        post: usize,
+        local_rank: usize,
         news: News,
     },
     /// The disk thread has found that the job must not go on.

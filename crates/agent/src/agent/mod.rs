@@ -8,7 +8,7 @@ mod failed_disk;
 mod fixtures;
 mod gauge;
 mod input;
-mod loan;
+mod lender;
 mod sizing;
 mod stage;
 mod status_writer;

@@ -22,7 +22,7 @@ use mio::{Interest, Registry, Token};
 
 use super::inbox::Message;
 use crate::bounds::starters;
-use crate::frames::Frames;
+use crate::frames::MessageReader;
 use crate::launcher_messages::{FromLauncher, ToLauncher};
 use crate::mailbox::{self, EventQueue, Mailbox};
 use crate::system::{self, Lifeline};
@@ -32,7 +32,7 @@ use crate::{ErrorKind, identity};
 pub type Particulars = (u16, Option<Setback>);
 
 /// An encoded message.
-type Frame = Arc<Vec<u8>>;
+type Encoded = Arc<Vec<u8>>;
 
 /// The agents of `--machines`, by their places in the list. Those that still run are killed when this is dropped.
 pub struct Children {
@@ -42,7 +42,7 @@ pub struct Children {
 
 enum Task {
     Start(usize, TcpListener),
-    Send(usize, Frame),
+    Send(usize, Encoded),
     End,
 }
 
@@ -70,7 +70,7 @@ impl Children {
     /// `site` is an encoded [`Site`](crate::site::Site). Returns what gives the agent an order.
     pub fn start(
         &self,
-        site: Frame,
+        site: Encoded,
         particulars: Particulars,
         listener: TcpListener,
     ) -> impl Fn(FromLauncher) + 'static {
@@ -133,7 +133,7 @@ impl Parent {
             &mut spares,
         )?;
         let socket = Arc::new(socket);
-        self.hearer.send(Some(Speaker { place, pid, socket: socket.clone(), frames: Frames::default() }));
+        self.hearer.send(Some(Speaker { place, pid, socket: socket.clone(), frames: MessageReader::default() }));
         Ok(socket)
     }
 
@@ -181,13 +181,13 @@ impl Parent {
 /// What an agent's socket has had no room for.
 struct Unsent {
     socket: Arc<UnixStream>,
-    frames: VecDeque<Frame>,
+    frames: VecDeque<Encoded>,
     /// Of the first.
     sent: usize,
 }
 
 impl Unsent {
-    fn push(&mut self, frame: Frame) {
+    fn push(&mut self, frame: Encoded) {
         self.frames.push_back(frame);
         self.flush();
     }
@@ -211,7 +211,7 @@ struct Speaker {
     place: usize,
     pid: u32,
     socket: Arc<UnixStream>,
-    frames: Frames,
+    frames: MessageReader,
 }
 
 impl Speaker {

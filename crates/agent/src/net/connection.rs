@@ -9,14 +9,14 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::bounds::{CLIENT_CHUNK_BYTES, CLIENT_READS_AT_ONCE};
-use crate::frames::Frames;
+use crate::frames::MessageReader;
 
 pub struct Connection<Stream = mio::net::TcpStream> {
     pub stream: Stream,
     chunks: ChunkReader,
     /// What has come since the last whole chunk.
     open_bytes: usize,
-    frames: Frames,
+    frames: MessageReader,
     chain: Chain,
     unsent: VecDeque<Vec<u8>>,
     /// How much of the first of those has been sealed.

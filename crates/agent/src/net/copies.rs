@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use hashferry_control::wire;
-use hashferry_store::{Epoch, Inventory, Parcel, Rebuild, Store};
+use hashferry_store::{Epoch, Inventory, Rebuild, Shipment, Store};
 
 use super::flow::{Heartbeat, Inflow, Outflow, Timed};
 use super::handshake::{Endpoint, Purpose};
@@ -102,7 +102,7 @@ impl Copier {
             let stream = copier.timed(copier.keep_track(stream)?, from, "second copies");
             let (mut stream, mut buffer) = (Inflow::new(stream), Vec::new());
             loop {
-                if store.add_cut(epoch, Parcel::receive(&mut stream, &store, &mut buffer)?)? {
+                if store.add_cut(epoch, Shipment::receive(&mut stream, &store, &mut buffer)?)? {
                     (copier.tell)(CopyNews::CutsAreReady(epoch));
                 }
             }

@@ -77,7 +77,7 @@ pub enum Purpose {
     /// To have requests answered, or to learn which host does that.
     Client,
     /// To see whether a way works, or to time it.
-    Probe,
+    Ping,
     /// To ask a running attempt for the blocks that a stock lacks.
     Stock(Epoch),
     /// To be joined to that host, for a client that cannot reach it.

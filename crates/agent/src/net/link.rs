@@ -14,7 +14,7 @@ use socket2::SockRef;
 
 use super::handshake::Handshake;
 use crate::bounds::{LONG_MESSAGE_BYTES, MAX_PADDING_BYTES};
-use crate::frames::Frames;
+use crate::frames::MessageReader;
 use crate::system;
 
 /// A message replaces one on the same topic that still waits, which bounds the queue of a link that is stuck.
@@ -76,7 +76,7 @@ pub struct Link {
     /// When the other side last said that one is on its way to it.
     awaits_long_message: Option<Duration>,
     chunks: ChunkReader,
-    frames: Frames,
+    frames: MessageReader,
     chain: Chain,
     sent_phase: LastPhase,
     heard_phase: LastPhase,
@@ -98,7 +98,7 @@ impl Link {
             heard: now,
             awaits_long_message: None,
             chunks: ChunkReader::default(),
-            frames: Frames::default(),
+            frames: MessageReader::default(),
             chain: Chain::default(),
             sent_phase: LastPhase::default(),
             heard_phase: LastPhase::default(),

@@ -16,7 +16,7 @@ use super::failed_calls::FailedCalls;
 use super::handshake::{Endpoint, Greeting, Handshake, Purpose, begin_to_connect};
 use super::link::{Link, Standing, Topic};
 use super::own_addresses::{address_facing, is_own};
-use super::probe::RoundTrip;
+use super::pinger::RoundTrip;
 use super::trial::TrialCalls;
 use crate::bounds::{DIAL_COURTESY, MAX_STRANGERS};
 use crate::{Error, ErrorKind, system};

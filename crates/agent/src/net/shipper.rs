@@ -5,7 +5,7 @@ use std::io::{self, Write};
 use std::sync::{Condvar, Mutex};
 use std::time::{Duration, Instant};
 
-use hashferry_store::Parcel;
+use hashferry_store::Shipment;
 
 use super::waits::locked;
 
@@ -17,15 +17,15 @@ pub struct Shipper {
 
 #[derive(Default)]
 struct State {
-    parcels: VecDeque<Parcel>,
+    shipments: VecDeque<Shipment>,
     sent_bytes: u64,
     time: Duration,
     is_closed: bool,
 }
 
 impl Shipper {
-    pub fn push(&self, parcel: Parcel) {
-        locked(&self.state).parcels.push_back(parcel);
+    pub fn push(&self, shipment: Shipment) {
+        locked(&self.state).shipments.push_back(shipment);
         self.has_work.notify_one();
     }
 
@@ -50,11 +50,11 @@ impl Shipper {
     /// Sends until it is closed.
     pub fn run(&self, mut to: impl Write) -> io::Result<()> {
         let mut buffer = Vec::new();
-        while let Some(parcel) = self.next() {
+        while let Some(shipment) = self.next() {
             let began = Instant::now();
-            parcel.send(&mut to, &mut buffer)?;
-            self.count(parcel.bytes(), began.elapsed());
-            if locked(&self.state).parcels.is_empty() {
+            shipment.send(&mut to, &mut buffer)?;
+            self.count(shipment.bytes(), began.elapsed());
+            if locked(&self.state).shipments.is_empty() {
                 to.flush()?;
             }
         }
@@ -62,13 +62,13 @@ impl Shipper {
     }
 
     /// `None` once it is closed.
-    fn next(&self) -> Option<Parcel> {
-        let is_idle = |state: &mut State| !state.is_closed && state.parcels.is_empty();
+    fn next(&self) -> Option<Shipment> {
+        let is_idle = |state: &mut State| !state.is_closed && state.shipments.is_empty();
         self.has_work
             .wait_while(locked(&self.state), is_idle)
             .ok()
             .filter(|state| !state.is_closed)?
-            .parcels
+            .shipments
             .pop_front()
     }
 }

@@ -101,9 +101,9 @@ impl Crew {
         outbox: Outbox,
     ) -> io::Result<()> {
         let (lifeline, _keeps_them_alive) = Lifeline::new()?;
-        let (posts, timeout) = (self.shared.ranks.len(), launch.timeout);
-        let workers = starters(posts);
-        let children = Mutex::new(Some(Children { _keeps_them_alive, unreaped: vec![0; posts], successes: 0 }));
+        let (local_ranks, timeout) = (self.shared.ranks.len(), launch.timeout);
+        let workers = starters(local_ranks);
+        let children = Mutex::new(Some(Children { _keeps_them_alive, unreaped: vec![0; local_ranks], successes: 0 }));
         let spawner = Spawner {
             command: launch.command.clone(),
             machine,
@@ -122,7 +122,7 @@ impl Crew {
             let (spawner, shared, output, last) = (spawner.clone(), self.shared.clone(), output.clone(), last.clone());
             mailbox::spawn("spawner", move || {
                 let _ = last.lock().map(|mut last| last.take().inspect(|last| last.wait(timeout)));
-                spawner.run(&shared, slots, (first..posts).step_by(workers), &output);
+                spawner.run(&shared, slots, (first..local_ranks).step_by(workers), &output);
             })
         })
     }
@@ -256,7 +256,7 @@ impl Crew {
         Duration::from_nanos(mean_nanos.max(self.shared.writing_nanos.load(Relaxed) / self.io_threads()))
     }
 
-    /// See [`Post::show_building`](hashferry_control::Post::show_building). The ranks keep in step, so one speaks for all.
+    /// See [`hashferry_control::BoardEntry::show_building`]. The ranks keep in step, so one speaks for all.
     pub fn is_building(&self) -> bool {
         !self.shared.ranks.is_empty() && self.shared.board.is_building(0)
     }

@@ -15,8 +15,8 @@ const RANKS_TRIED: usize = 2;
 
 #[derive(Default)]
 pub struct DiskWaits {
-    next_post: usize,
-    /// The post that is followed for as long as it stays in one call, and since when.
+    next_local_rank: usize,
+    /// The local rank that is followed for as long as it stays in one call, and since when.
     followed: Option<(usize, FileCall, Duration)>,
 }
 
@@ -24,20 +24,20 @@ impl DiskWaits {
     /// A rank that has been in one call since an earlier look, that call, and for how long.
     pub fn look(&mut self, crew: &Crew, now: Duration) -> Option<(u32, FileCall, Duration)> {
         let shared = &*crew.shared;
-        let busy_thread = |post: usize| {
-            let (reading, pid) = (shared.board.read(post as u32), shared.pids[post].load(Relaxed));
-            (reading.wait == Wait::Busy && pid != 0).then_some((post, pid, reading.thread))
+        let busy_thread = |local_rank: usize| {
+            let (reading, pid) = (shared.board.read(local_rank as u32), shared.pids[local_rank].load(Relaxed));
+            (reading.wait == Wait::Busy && pid != 0).then_some((local_rank, pid, reading.thread))
         };
-        let call_of = |(post, pid, thread)| Some((post, file_call(pid, thread)?, now));
-        if let Some((post, call, since)) = &self.followed
-            && busy_thread(*post).and_then(call_of).is_some_and(|(_, current, _)| current == *call)
+        let call_of = |(local_rank, pid, thread)| Some((local_rank, file_call(pid, thread)?, now));
+        if let Some((local_rank, call, since)) = &self.followed
+            && busy_thread(*local_rank).and_then(call_of).is_some_and(|(_, current, _)| current == *call)
         {
-            return Some((shared.ranks[*post], call.clone(), now - *since));
+            return Some((shared.ranks[*local_rank], call.clone(), now - *since));
         }
-        let (first, posts) = (self.next_post, shared.ranks.len());
-        let mut tried = (first..posts).chain(0..first).filter_map(busy_thread).take(RANKS_TRIED);
+        let (first, local_ranks) = (self.next_local_rank, shared.ranks.len());
+        let mut tried = (first..local_ranks).chain(0..first).filter_map(busy_thread).take(RANKS_TRIED);
         self.followed = tried.find_map(|thread| {
-            self.next_post = thread.0 + 1;
+            self.next_local_rank = thread.0 + 1;
             call_of(thread)
         });
         None

@@ -45,8 +45,8 @@ impl Output {
         mailbox::spawn("output", move || reader.run(queue)).map(|()| Self(mailbox))
     }
 
-    pub fn send(&self, post: usize, trace: Trace) {
-        self.0.send(Mail::Rank(post, trace));
+    pub fn send(&self, local_rank: usize, trace: Trace) {
+        self.0.send(Mail::Rank(local_rank, trace));
     }
 
     /// The ranks have been killed, and one that is stuck on a disk may never end.
@@ -65,12 +65,12 @@ struct Reader {
     shared: Arc<Shared>,
     outbox: Outbox,
     rank_io: Mailbox<Task>,
-    /// By twice the post, plus one for standard error. Each has the line that it is in the middle of.
+    /// By twice the local rank, plus one for standard error. Each has the line that it is in the middle of.
     pipes: HashMap<usize, (pipe::Receiver, Vec<u8>)>,
     /// Of those lines together.
     unfinished_bytes: usize,
     last_words: HashMap<usize, Vec<u8>>,
-    /// A rank's success counts once the launcher has its lines. Each has the outbox's mark for those, and its post.
+    /// A rank's success counts once the launcher has its lines. Each has the outbox's mark for those, and its local rank.
     exits: VecDeque<(u64, usize, News)>,
 }
 
@@ -92,44 +92,44 @@ impl Reader {
             }
             for mail in queue.mail.try_iter() {
                 match mail {
-                    Mail::Rank(post, Trace::Began(pipes)) => self.watch(queue.registry(), post, pipes),
-                    Mail::Rank(post, Trace::Ended(status)) => self.bury(post, status),
+                    Mail::Rank(local_rank, Trace::Began(pipes)) => self.watch(queue.registry(), local_rank, pipes),
+                    Mail::Rank(local_rank, Trace::Ended(status)) => self.bury(local_rank, status),
                     Mail::LinesHavePassed => {}
                     Mail::EmptyAll => (0..2 * self.shared.ranks.len()).for_each(|key| self.empty(key)),
                     Mail::Quit => return,
                 }
             }
             let passed = self.exits.partition_point(|(mark, ..)| self.outbox.has_passed(*mark));
-            self.exits.drain(..passed).for_each(|(_, post, exit)| self.shared.tell(post, exit));
+            self.exits.drain(..passed).for_each(|(_, local_rank, exit)| self.shared.tell(local_rank, exit));
         }
     }
 
-    fn watch(&mut self, registry: &Registry, post: usize, pipes: [pipe::Receiver; 2]) {
-        for (key, mut pipe) in (2 * post..).zip(pipes) {
+    fn watch(&mut self, registry: &Registry, local_rank: usize, pipes: [pipe::Receiver; 2]) {
+        for (key, mut pipe) in (2 * local_rank..).zip(pipes) {
             let watched =
                 pipe.set_nonblocking(true).and_then(|()| registry.register(&mut pipe, Token(key), Interest::READABLE));
             if let Err(error) = watched {
-                self.shared.tell(post, News::Broke(error));
+                self.shared.tell(local_rank, News::Broke(error));
             }
             self.pipes.insert(key, (pipe, Vec::new()));
         }
     }
 
-    fn bury(&mut self, post: usize, status: ExitStatus) {
-        for key in [2 * post, 2 * post + 1] {
+    fn bury(&mut self, local_rank: usize, status: ExitStatus) {
+        for key in [2 * local_rank, 2 * local_rank + 1] {
             self.empty(key);
             self.pipes.remove(&key);
         }
-        let last_words = self.last_words.remove(&post).unwrap_or_default();
+        let last_words = self.last_words.remove(&local_rank).unwrap_or_default();
         let exit = News::Exited(status, String::from_utf8_lossy(&last_words).trim().into());
         if status.success() {
-            self.exits.push_back((self.outbox.mark(), post, exit));
+            self.exits.push_back((self.outbox.mark(), local_rank, exit));
         } else if status.code().is_some() || status.signal() == Some(libc::SIGABRT) {
             // It may have told the agent why it gave up. If its death came first, the job would be restarted for a crash.
             let shared = self.shared.clone();
-            self.rank_io.send(Task::HearOut(post, Box::new(move || shared.tell(post, exit))));
+            self.rank_io.send(Task::HearOut(local_rank, Box::new(move || shared.tell(local_rank, exit))));
         } else {
-            self.shared.tell(post, exit);
+            self.shared.tell(local_rank, exit);
         }
     }
 
@@ -172,12 +172,13 @@ impl Reader {
     }
 
     fn pass_on(&mut self, key: usize, text: Vec<u8>) {
-        let (post, is_stderr) = (key / 2, key % 2 == 1);
+        let (local_rank, is_stderr) = (key / 2, key % 2 == 1);
         if is_stderr {
-            let (words, end) = (self.last_words.entry(post).or_default(), text.len().saturating_sub(LAST_WORDS_BYTES));
+            let (words, end) =
+                (self.last_words.entry(local_rank).or_default(), text.len().saturating_sub(LAST_WORDS_BYTES));
             words.extend(b" ".iter().chain(&text[end..]).map(|&byte| if byte == b'\n' { b' ' } else { byte }));
             words.drain(..words.len().saturating_sub(LAST_WORDS_BYTES));
         }
-        self.outbox.send_lines(self.shared.ranks[post], is_stderr, text);
+        self.outbox.send_lines(self.shared.ranks[local_rank], is_stderr, text);
     }
 }

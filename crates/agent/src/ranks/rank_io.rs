@@ -16,7 +16,7 @@ use crate::system::private_bytes;
 pub enum Task {
     Serve(Box<Session>),
     Call(Call),
-    /// The rank at this post has ended. The function reports that, once what the rank had sent has been heard.
+    /// This local rank has ended. The function reports that, once what the rank had sent has been heard.
     HearOut(usize, Box<dyn FnOnce() + Send>),
 }
 
@@ -40,7 +40,7 @@ struct IoThread {
     /// Further I/O threads, started as ranks prove busy and large. A job that moves little never pays for them.
     helpers: Vec<Mailbox<Task>>,
     limits: IoThreads,
-    /// The helper of each post that has one.
+    /// The helper of each local rank that has one.
     handed_on: BTreeMap<usize, usize>,
 }
 
@@ -71,8 +71,8 @@ impl IoThread {
                         self.take(session);
                         continue;
                     }
-                    Task::HearOut(post, report) => {
-                        self.hear_out(post, report);
+                    Task::HearOut(local_rank, report) => {
+                        self.hear_out(local_rank, report);
                         continue;
                     }
                     Task::Call(call) => call,
@@ -121,12 +121,12 @@ impl IoThread {
         }
     }
 
-    fn hear_out(&mut self, post: usize, report: Box<dyn FnOnce() + Send>) {
-        if let Some(&place) = self.handed_on.get(&post) {
-            return self.helpers[place].send(Task::HearOut(post, report));
+    fn hear_out(&mut self, local_rank: usize, report: Box<dyn FnOnce() + Send>) {
+        if let Some(&place) = self.handed_on.get(&local_rank) {
+            return self.helpers[place].send(Task::HearOut(local_rank, report));
         }
         let goes_on = |session: &mut Session| self.buffers.lend(|| 0, |buffer| session.hear_out(buffer)).is_some();
-        self.sessions.retain(|_, (session, _)| session.post() != Some(post) || goes_on(session));
+        self.sessions.retain(|_, (session, _)| session.local_rank() != Some(local_rank) || goes_on(session));
         report();
     }
 
@@ -137,11 +137,11 @@ impl IoThread {
         }
         if let Some(place) = self.handed_on.len().checked_rem(self.helpers.len())
             && let btree_map::Entry::Occupied(mut entry) = self.sessions.entry(key)
-            && let Some(post) = entry.get().0.post()
+            && let Some(local_rank) = entry.get().0.local_rank()
             && self.queue.registry().deregister(&mut entry.get_mut().0.socket).is_ok()
         {
             self.helpers[place].send(Task::Serve(entry.remove().0));
-            self.handed_on.insert(post, place);
+            self.handed_on.insert(local_rank, place);
         }
     }
 }

@@ -18,7 +18,7 @@ use self::mending::Mending;
 use super::rank_listener;
 use super::shared::{News, Shared};
 use crate::bounds::{MAX_HELLO_BYTES, MAX_PENDING_CUTS, PENDING_DISK_PARTS};
-use crate::frames::Frames;
+use crate::frames::MessageReader;
 use crate::identity::Check;
 use crate::net::Shipper;
 use crate::{Error, ErrorKind};
@@ -68,9 +68,9 @@ pub struct Session {
     pub socket: UnixStream,
     pub pid: u32,
     /// Once it has shown the token.
-    post: Option<usize>,
+    local_rank: Option<usize>,
     terms: Option<Arc<Terms>>,
-    frames: Frames,
+    frames: MessageReader,
     /// The cut or deposit whose bytes are arriving, and since when.
     cut: Option<(CutWriter, Instant)>,
     /// By stream.
@@ -97,9 +97,9 @@ impl Session {
             shared,
             socket,
             pid,
-            post: None,
+            local_rank: None,
             terms: None,
-            frames: Frames::default(),
+            frames: MessageReader::default(),
             cut: None,
             plots: BTreeMap::new(),
             uncommitted: VecDeque::new(),
@@ -116,7 +116,7 @@ impl Session {
 
     /// Returns whether there is now something to serve.
     pub fn take(&mut self, call: &Call) -> bool {
-        let Some(post) = self.post else { return false };
+        let Some(local_rank) = self.local_rank else { return false };
         let was_held_back = self.is_held_back();
         match call {
             Call::Preview(check) => {
@@ -124,7 +124,7 @@ impl Session {
                 self.say(&ToRank::ShowCode);
             }
             Call::Welcome(terms) => {
-                let (rank, store) = (self.shared.ranks[post], &terms.store);
+                let (rank, store) = (self.shared.ranks[local_rank], &terms.store);
                 let heirlooms = |old: u32| {
                     (rank..old)
                         .step_by(terms.welcome.size as usize)
@@ -132,7 +132,7 @@ impl Session {
                 };
                 let inherited = store.old_processes().map(|old| (old, heirlooms(old).collect()));
                 self.say(&ToRank::Welcome(Welcome {
-                    post: post as u32,
+                    local_rank: local_rank as u32,
                     resume: store.resume(rank, false),
                     inherited,
                     ..terms.welcome.clone()
@@ -178,15 +178,15 @@ impl Session {
         while matches!(self.outgoing.front(), Some(Outgoing::Message(..)))
             && self.write(&mut Vec::new()).is_ok_and(|has_more| has_more)
         {}
-        if self.post.is_some() && self.outgoing.is_empty() {
+        if self.local_rank.is_some() && self.outgoing.is_empty() {
             let _ = self.socket.write(&wire::encode(&ToRank::Abort(reason.into())));
         }
     }
 
     /// No I/O thread can watch its socket.
     pub fn give_up(self, error: io::Error) {
-        if let Some(post) = self.post {
-            self.shared.tell(post, News::Broke(error));
+        if let Some(local_rank) = self.local_rank {
+            self.shared.tell(local_rank, News::Broke(error));
         }
     }
 
@@ -197,7 +197,8 @@ impl Session {
         }
         let error = match self.write(buffer).and_then(|can_write| Ok(self.read(buffer)? | can_write)) {
             Ok(has_more) => {
-                self.post.inspect(|post| self.shared.awaited_cuts[*post].store(self.awaited_cut(), Relaxed));
+                self.local_rank
+                    .inspect(|local_rank| self.shared.awaited_cuts[*local_rank].store(self.awaited_cut(), Relaxed));
                 return Some(has_more);
             }
             Err(error) => error,
@@ -205,12 +206,12 @@ impl Session {
         use io::ErrorKind::{BrokenPipe, ConnectionReset, UnexpectedEof};
         self.is_broken = hashferry_store::is_disk_error(&error)
             || !matches!(error.kind(), BrokenPipe | ConnectionReset | UnexpectedEof);
-        self.shared.tell(self.post?, if self.is_broken { News::Broke(error) } else { News::HungUp });
+        self.shared.tell(self.local_rank?, if self.is_broken { News::Broke(error) } else { News::HungUp });
         self.is_broken.then_some(false)
     }
 
-    pub fn post(&self) -> Option<usize> {
-        self.post
+    pub fn local_rank(&self) -> Option<usize> {
+        self.local_rank
     }
 
     /// Serves a rank that has ended until its socket is empty, or it is held back. Returns `None` if the session is over.
@@ -289,7 +290,7 @@ impl Session {
                     (_, piece) => self.shared.time_cut(|| writer.write(piece))?,
                 }
             } else {
-                let most_bytes = if self.post.is_some() { wire::MAX_MESSAGE_BYTES } else { MAX_HELLO_BYTES };
+                let most_bytes = if self.local_rank.is_some() { wire::MAX_MESSAGE_BYTES } else { MAX_HELLO_BYTES };
                 self.frames.take(&mut bytes, most_bytes)?.map(|message| self.handle(message)).transpose()?;
             }
             if let Some((writer, began)) = self.cut.take_if(|(writer, _)| writer.missing_bytes() == 0) {
@@ -303,13 +304,13 @@ impl Session {
     }
 
     fn handle(&mut self, mut message: ToAgent) -> io::Result<()> {
-        let Some(post) = self.post else { return self.greet(message) };
-        let rank = self.shared.ranks[post];
-        let annex = match self.check_files(post, &mut message) {
+        let Some(local_rank) = self.local_rank else { return self.greet(message) };
+        let rank = self.shared.ranks[local_rank];
+        let annex = match self.check_files(local_rank, &mut message) {
             Ok(annex) => annex,
             Err(refusal) => {
                 self.is_broken = true;
-                self.shared.tell(post, News::Refused(refusal));
+                self.shared.tell(local_rank, News::Refused(refusal));
                 return Ok(());
             }
         };
@@ -329,7 +330,7 @@ impl Session {
                 let bytes = cut.edits.iter().fold(0, |sum: u64, edit| sum.saturating_add(edit.append_bytes));
                 self.uncommitted.push_back((safe_point, awaited, bytes));
                 self.uncommitted_bytes = self.uncommitted_bytes.saturating_add(bytes);
-                self.post.inspect(|post| self.shared.last_cuts[*post].store(safe_point, Relaxed));
+                self.local_rank.inspect(|local_rank| self.shared.last_cuts[*local_rank].store(safe_point, Relaxed));
                 self.shared.cut_bytes.fetch_add(bytes, Relaxed);
                 if !annex.is_empty() {
                     extend_annex(&mut cut, self.annex.len() as u64, &annex);
@@ -412,7 +413,7 @@ impl Session {
                 }
             }
         };
-        self.shared.tell(post, news);
+        self.shared.tell(local_rank, news);
         Ok(())
     }
 
@@ -451,18 +452,18 @@ impl Session {
     }
 
     /// Shows a message to the check of the job's files, before it has any effect. Returns what a cut adds to its annex.
-    fn check_files(&mut self, post: usize, message: &mut ToAgent) -> Result<Vec<u8>, Error> {
+    fn check_files(&mut self, local_rank: usize, message: &mut ToAgent) -> Result<Vec<u8>, Error> {
         let check = self.preview.as_ref().or_else(|| self.terms.as_ref()?.check.as_ref());
         let Some(check) = check else { return Ok(Vec::new()) };
         match message {
             ToAgent::Ready => {
-                check.note_ready(self.pid, self.shared.ranks[post])?;
-                check.take_notice().into_iter().for_each(|notice| self.shared.tell(post, News::Notice(notice)));
+                check.note_ready(self.pid, self.shared.ranks[local_rank])?;
+                check.take_notice().into_iter().for_each(|notice| self.shared.tell(local_rank, News::Notice(notice)));
             }
             ToAgent::Cut(cut) | ToAgent::LocalSave(cut) => {
-                return check.annex(self.shared.ranks[post], cut.safe_point, self.annex.len() as u64);
+                return check.annex(self.shared.ranks[local_rank], cut.safe_point, self.annex.len() as u64);
             }
-            ToAgent::Done(_) => check.note_done(self.shared.ranks[post])?,
+            ToAgent::Done(_) => check.note_done(self.shared.ranks[local_rank])?,
             ToAgent::Failed(_) => check.check_stdin()?,
             _ => {}
         }
@@ -479,10 +480,10 @@ impl Session {
     }
 
     fn finish_cut(&mut self, writer: CutWriter) -> io::Result<()> {
-        let (parcel, terms) = (writer.finish(), self.terms.clone().expect("cuts follow the welcome"));
-        let (rank, is_deposit) = (parcel.rank, matches!(parcel.kind, Kind::Deposit(_)));
-        self.mending.note(&terms.store, &parcel)?;
-        if terms.store.add_cut(terms.store.epoch, parcel)? {
+        let (shipment, terms) = (writer.finish(), self.terms.clone().expect("cuts follow the welcome"));
+        let (rank, is_deposit) = (shipment.rank, matches!(shipment.kind, Kind::Deposit(_)));
+        self.mending.note(&terms.store, &shipment)?;
+        if terms.store.add_cut(terms.store.epoch, shipment)? {
             self.shared.tell(0, News::CutsAreReady);
         }
         match &terms.shipper {
@@ -503,22 +504,22 @@ impl Session {
         let has_token = blake3::hash(token.as_bytes()) == blake3::hash(shared.token.as_bytes());
         let refusal = match shared.ranks.binary_search(&rank).ok().filter(|_| has_token) {
             None => format!("rank {rank} is not part of this agent's attempt"),
-            Some(post) if version != PROTOCOL_VERSION => {
+            Some(local_rank) if version != PROTOCOL_VERSION => {
                 let why = format!(
                     "the solver speaks protocol {version} and the launcher {PROTOCOL_VERSION}; build both from one release"
                 );
-                shared.tell(post, News::Fatal(Error::new(ErrorKind::Usage, &why)));
+                shared.tell(local_rank, News::Fatal(Error::new(ErrorKind::Usage, &why)));
                 why
             }
-            Some(post) if shared.has_joined[post].swap(true, Relaxed) => {
+            Some(local_rank) if shared.has_joined[local_rank].swap(true, Relaxed) => {
                 let why = format!("a second process has tried to join as rank {rank}; a rank runs one solver, once");
-                shared.tell(post, News::Notice(why.clone()));
+                shared.tell(local_rank, News::Notice(why.clone()));
                 why
             }
-            Some(post) => {
-                self.post = Some(post);
-                shared.pids[post].store(self.pid, Relaxed);
-                let [rings, doorbell, boxes] = shared.routers.files(post);
+            Some(local_rank) => {
+                self.local_rank = Some(local_rank);
+                shared.pids[local_rank].store(self.pid, Relaxed);
+                let [rings, doorbell, boxes] = shared.routers.files(local_rank);
                 wire::send_files(
                     &self.socket,
                     &[
@@ -530,7 +531,7 @@ impl Session {
                         boxes,
                     ],
                 )?;
-                shared.tell(post, News::Joined(fingerprint));
+                shared.tell(local_rank, News::Joined(fingerprint));
                 return Ok(());
             }
         };

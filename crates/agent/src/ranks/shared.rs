@@ -48,9 +48,9 @@ pub enum News {
 pub struct Shared {
     /// Tells this crew's news from that of earlier ones.
     pub number: u64,
-    /// Takes the news of the rank at a post.
+    /// Takes the news of a local rank.
     pub take_news: Box<dyn Fn(usize, News) + Send + Sync>,
-    /// By post, in order.
+    /// By local rank, in order.
     pub ranks: Vec<u32>,
     pub pids: Vec<AtomicU32>,
     pub has_joined: Vec<AtomicBool>,
@@ -99,7 +99,7 @@ impl Shared {
         outcome
     }
 
-    pub fn tell(&self, post: usize, news: News) {
-        (self.take_news)(post, news);
+    pub fn tell(&self, local_rank: usize, news: News) {
+        (self.take_news)(local_rank, news);
     }
 }

@@ -32,7 +32,7 @@ const NO_CHUNK_CACHE: (&str, &str) = ("GLIBC_TUNABLES", "glibc.malloc.tcache_cou
 pub struct Spawner {
     pub command: Vec<OsString>,
     pub machine: u16,
-    /// For each post, or empty.
+    /// For each local rank, or empty.
     pub bindings: Vec<Cpus>,
     /// For those of [`THREAD_COUNTS`] that the user has not set.
     pub threads: Option<String>,
@@ -90,87 +90,89 @@ impl Spawner {
         unreaped.into_iter().flatten().filter(|pid| *pid != 0).for_each(system::kill_group);
     }
 
-    /// The process that was started for a post, until it has ended.
-    pub fn unreaped(&self, post: usize) -> Option<u32> {
-        self.children().as_ref().map(|children| children.unreaped[post]).filter(|pid| *pid != 0)
+    /// The process that was started for a local rank, until it has ended.
+    pub fn unreaped(&self, local_rank: usize) -> Option<u32> {
+        self.children().as_ref().map(|children| children.unreaped[local_rank]).filter(|pid| *pid != 0)
     }
 
     /// A wrapper such as `timeout` gives the solver a process group of its own, which must not outlive the attempt.
-    pub fn follow_solver(&self, shared: &Shared, post: usize) {
-        let solver = shared.pids[post].load(Relaxed);
-        if let Some(child) = self.unreaped(post).filter(|child| *child != solver) {
+    pub fn follow_solver(&self, shared: &Shared, local_rank: usize) {
+        let solver = shared.pids[local_rank].load(Relaxed);
+        if let Some(child) = self.unreaped(local_rank).filter(|child| *child != solver) {
             self.lifeline.add_group_of(child, solver);
         }
     }
 
-    /// Starts the ranks at these posts, and returns when all have ended.
+    /// Starts these local ranks, and returns when all have ended.
     pub fn run(
         &self,
         shared: &Arc<Shared>,
         mut slots: StdioSlots,
-        posts: impl Iterator<Item = usize>,
+        local_ranks: impl Iterator<Item = usize>,
         output: &Output,
     ) {
-        let mut posts_by_pid = HashMap::new();
-        for post in posts.take_while(|_| self.children().is_some()) {
-            let start = || self.start(shared, shared.ranks[post], &mut slots);
-            let (pid, pipes) = match system::while_bound(self.bindings.get(post), start) {
+        let mut local_ranks_by_pid = HashMap::new();
+        for local_rank in local_ranks.take_while(|_| self.children().is_some()) {
+            let start = || self.start(shared, shared.ranks[local_rank], &mut slots);
+            let (pid, pipes) = match system::while_bound(self.bindings.get(local_rank), start) {
                 Ok(started) => started,
                 Err(error) => {
                     let what = format!("cannot start {}", self.command[0].display());
-                    shared.tell(post, News::Fatal(system::blame(&what, &error, ErrorKind::Usage)));
+                    shared.tell(local_rank, News::Fatal(system::blame(&what, &error, ErrorKind::Usage)));
                     break;
                 }
             };
             // The rank's own hello may have come first, and knows better if the program is a wrapper.
-            let _ = shared.pids[post].compare_exchange(0, pid, Relaxed, Relaxed);
+            let _ = shared.pids[local_rank].compare_exchange(0, pid, Relaxed, Relaxed);
             match &mut *self.children() {
-                Some(children) => children.unreaped[post] = pid,
+                Some(children) => children.unreaped[local_rank] = pid,
                 None => system::kill_group(pid),
             }
-            self.follow_solver(shared, post);
-            output.send(post, Trace::Began(pipes));
-            posts_by_pid.insert(pid, post);
+            self.follow_solver(shared, local_rank);
+            output.send(local_rank, Trace::Began(pipes));
+            local_ranks_by_pid.insert(pid, local_rank);
         }
         drop(slots);
         let mut orphans = Vec::new();
-        let end = |post, status| {
+        let end = |local_rank, status| {
             self.check.iter().for_each(|check| check.note_end());
-            output.send(post, Trace::Ended(status));
+            output.send(local_rank, Trace::Ended(status));
         };
         while let Ok((pid, status)) = system::next_ended_child()
-            && let Some(post) = posts_by_pid.remove(&pid)
+            && let Some(local_rank) = local_ranks_by_pid.remove(&pid)
         {
             // A batch system's SIGTERM ends a wrapper script, but the solver within it has yet to commit.
-            let solver = shared.pids[post].load(Relaxed);
+            let solver = shared.pids[local_rank].load(Relaxed);
             let is_orphaned = status.signal() == Some(libc::SIGTERM) && solver != pid;
             if !is_orphaned {
                 // Whatever the rank has started goes with it.
                 system::kill_group(pid);
             }
-            self.children().iter_mut().for_each(|children| children.unreaped[post] = 0);
+            self.children().iter_mut().for_each(|children| children.unreaped[local_rank] = 0);
             let status = system::reap(pid).unwrap_or(status);
-            if let Err(error) = self.check_exit(shared, post, status) {
-                shared.tell(post, News::Refused(error));
+            if let Err(error) = self.check_exit(shared, local_rank, status) {
+                shared.tell(local_rank, News::Refused(error));
             }
-            if is_orphaned { orphans.push((post, solver, status)) } else { end(post, status) }
+            if is_orphaned { orphans.push((local_rank, solver, status)) } else { end(local_rank, status) }
         }
-        for (post, solver, status) in orphans {
+        for (local_rank, solver, status) in orphans {
             while system::birth(solver).is_some() && self.children().is_some() {
                 std::thread::sleep(ORPHAN_CHECK);
             }
-            end(post, status);
+            end(local_rank, status);
         }
     }
 
     /// A program may go on reading and printing after it has left the job, so its inputs must hold until it has ended.
-    fn check_exit(&self, shared: &Shared, post: usize, status: ExitStatus) -> Result<(), Error> {
+    fn check_exit(&self, shared: &Shared, local_rank: usize, status: ExitStatus) -> Result<(), Error> {
         let Some(check) = &self.check else { return Ok(()) };
         let successes = self.children().as_mut().map(|children| {
             children.successes += usize::from(status.success());
             children.successes
         });
-        if check.wants_tracer() && status.code() == Some(CANNOT_START.into()) && !shared.has_joined[post].load(Relaxed)
+        if check.wants_tracer()
+            && status.code() == Some(CANNOT_START.into())
+            && !shared.has_joined[local_rank].load(Relaxed)
         {
             return Err(Error::new(ErrorKind::Usage, format!("cannot start {}", self.command[0].display())));
         }

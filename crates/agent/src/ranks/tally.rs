@@ -36,15 +36,15 @@ pub struct Tally {
 }
 
 impl Tally {
-    pub fn new(config: Arc<Config>, layout: Arc<Layout>, posts: usize) -> Self {
+    pub fn new(config: Arc<Config>, layout: Arc<Layout>, local_ranks: usize) -> Self {
         Self {
             config,
             layout,
-            watch: Watch::new(posts),
-            stages: vec![CrewStage::Spawned; posts],
-            reached: [posts, 0, 0, 0, 0],
-            router_places: vec![0; posts],
-            stats: vec![Stats::default(); posts],
+            watch: Watch::new(local_ranks),
+            stages: vec![CrewStage::Spawned; local_ranks],
+            reached: [local_ranks, 0, 0, 0, 0],
+            router_places: vec![0; local_ranks],
+            stats: vec![Stats::default(); local_ranks],
             bystander: None,
             hung_up: None,
             is_released: false,
@@ -53,13 +53,13 @@ impl Tally {
         }
     }
 
-    fn culprit(&self, crew: &Crew, post: usize, fault: Fault, detail: String) -> Culprit {
-        let round = crew.shared.board.read(post as u32).round;
-        self.config.culprit(crew.shared.ranks[post], self.config.machine, round, fault, detail)
+    fn culprit(&self, crew: &Crew, local_rank: usize, fault: Fault, detail: String) -> Culprit {
+        let round = crew.shared.board.read(local_rank as u32).round;
+        self.config.culprit(crew.shared.ranks[local_rank], self.config.machine, round, fault, detail)
     }
 
-    fn reach(&mut self, post: usize, stage: CrewStage, view: &mut CrewView) {
-        if std::mem::replace(&mut self.stages[post], stage) < stage {
+    fn reach(&mut self, local_rank: usize, stage: CrewStage, view: &mut CrewView) {
+        if std::mem::replace(&mut self.stages[local_rank], stage) < stage {
             self.reached[stage as usize] += 1;
         }
         if self.reached[stage as usize] < self.stages.len() {
@@ -103,8 +103,16 @@ impl Tally {
     }
 
     /// Returns the news that is not about the ranks' health.
-    pub fn note(&mut self, crew: &Crew, post: usize, news: News, view: &mut CrewView, now: Duration) -> Option<News> {
-        let (rank, host) = (crew.shared.ranks.get(post).copied().unwrap_or(0), self.config.host(self.config.machine));
+    pub fn note(
+        &mut self,
+        crew: &Crew,
+        local_rank: usize,
+        news: News,
+        view: &mut CrewView,
+        now: Duration,
+    ) -> Option<News> {
+        let (rank, host) =
+            (crew.shared.ranks.get(local_rank).copied().unwrap_or(0), self.config.host(self.config.machine));
         let known_fingerprint = view.fingerprint;
         let mut fail = |kind, message: String| {
             view.failure.get_or_insert(Error::new(kind, format!("rank {rank} on {host}: {message}")));
@@ -117,33 +125,33 @@ impl Tally {
                 );
             }
             News::Joined(fingerprint) => {
-                crew.spawner.iter().for_each(|spawner| spawner.follow_solver(&crew.shared, post));
+                crew.spawner.iter().for_each(|spawner| spawner.follow_solver(&crew.shared, local_rank));
                 (view.fingerprint, view.joined) = (Some(fingerprint), view.joined.max(1));
-                self.reach(post, CrewStage::Joined, view);
+                self.reach(local_rank, CrewStage::Joined, view);
             }
             News::Ready => {
-                self.router_places[post] = crew.shared.routers.place_of(post);
-                self.reach(post, CrewStage::Ready, view);
+                self.router_places[local_rank] = crew.shared.routers.place_of(local_rank);
+                self.reach(local_rank, CrewStage::Ready, view);
             }
             News::Done(stats) => {
-                let socket_bytes = self.watch.socket_bytes(&crew.shared, post) / self.stats.len() as u64;
-                self.stats[post] = Stats { socket_bytes, ..stats };
-                self.reach(post, CrewStage::Done, view);
+                let socket_bytes = self.watch.socket_bytes(&crew.shared, local_rank) / self.stats.len() as u64;
+                self.stats[local_rank] = Stats { socket_bytes, ..stats };
+                self.reach(local_rank, CrewStage::Done, view);
             }
             News::Failed(Failure::Budget(message)) => {
                 fail(ErrorKind::Budget, message);
-                let last_cut = crew.shared.last_cuts[post].load(Relaxed);
+                let last_cut = crew.shared.last_cuts[local_rank].load(Relaxed);
                 view.failed_after = view.failed_after.into_iter().chain([last_cut]).min();
             }
             News::Failed(Failure::RequestTooLarge { id, message }) => {
                 view.refused_request.get_or_insert((id, format!("rank {rank} on {host}: {message}")));
-                return self.note(crew, post, News::Failed(Failure::Budget(message)), view, now);
+                return self.note(crew, local_rank, News::Failed(Failure::Budget(message)), view, now);
             }
             News::Failed(Failure::Input(message)) => fail(ErrorKind::Usage, message),
             News::Failed(Failure::Fatal(message)) => fail(ErrorKind::Failed, message),
             News::Failed(Failure::Resumable(message)) => fail(ErrorKind::Resumable, message),
             News::Failed(Failure::Damaged(message)) => {
-                view.dead.get_or_insert((self.culprit(crew, post, Fault::Dead, message), false));
+                view.dead.get_or_insert((self.culprit(crew, local_rank, Fault::Dead, message), false));
             }
             News::Fatal(error) => fail(error.kind, error.message),
             // Machines leave one by one at the end. Until then a router may relay, though its own ranks are done.
@@ -151,20 +159,20 @@ impl Tally {
             News::Failed(Failure::LinkLost { partner, detail }) => {
                 let machine = self.layout.machine_of.get(partner as usize).copied().unwrap_or(self.config.machine);
                 let Culprit { round, detail, .. } =
-                    self.culprit(crew, post, Fault::CutOff, format!("its link to rank {rank} broke: {detail}"));
+                    self.culprit(crew, local_rank, Fault::CutOff, format!("its link to rank {rank} broke: {detail}"));
                 view.symptom.get_or_insert(self.config.culprit(partner, machine, round, Fault::CutOff, detail));
             }
             News::Damaged(partner) => self.note_damage(crew, self.layout.machine_of[partner as usize], view),
             News::HungUp if self.is_released => {}
             News::HungUp => {
-                self.hung_up.get_or_insert((post, now));
+                self.hung_up.get_or_insert((local_rank, now));
                 if crew.spawner.is_none() {
-                    self.bury_hung_up(crew, post, view);
+                    self.bury_hung_up(crew, local_rank, view);
                 }
             }
-            News::Exited(status, last_words) => self.note_exit(crew, post, status, &last_words, view),
+            News::Exited(status, last_words) => self.note_exit(crew, local_rank, status, &last_words, view),
             News::WantsRequest => {
-                view.asked_after = crew.shared.board.read(post as u32).safe_point;
+                view.asked_after = crew.shared.board.read(local_rank as u32).safe_point;
                 return Some(news);
             }
             other => return Some(other),
@@ -172,20 +180,20 @@ impl Tally {
         None
     }
 
-    fn bury_hung_up(&self, crew: &Crew, post: usize, view: &mut CrewView) {
+    fn bury_hung_up(&self, crew: &Crew, local_rank: usize, view: &mut CrewView) {
         view.dead.get_or_insert_with(|| {
-            (self.culprit(crew, post, Fault::Dead, "it left the job before the end".into()), false)
+            (self.culprit(crew, local_rank, Fault::Dead, "it left the job before the end".into()), false)
         });
     }
 
-    fn note_exit(&mut self, crew: &Crew, post: usize, status: ExitStatus, last_words: &str, view: &mut CrewView) {
-        let has_joined = crew.shared.has_joined[post].load(std::sync::atomic::Ordering::Relaxed);
+    fn note_exit(&mut self, crew: &Crew, local_rank: usize, status: ExitStatus, last_words: &str, view: &mut CrewView) {
+        let has_joined = crew.shared.has_joined[local_rank].load(std::sync::atomic::Ordering::Relaxed);
         if status.success() && self.is_released {
-            return self.reach(post, CrewStage::Exited, view);
+            return self.reach(local_rank, CrewStage::Exited, view);
         }
         if status.success() && !has_joined {
             view.bystanders += 1;
-            return view.missing = Some(*self.bystander.get_or_insert(crew.shared.ranks[post]));
+            return view.missing = Some(*self.bystander.get_or_insert(crew.shared.ranks[local_rank]));
         }
         let mut detail = format!("it {}", system::describe_exit(status));
         if status.success() {
@@ -200,7 +208,7 @@ impl Tally {
         if starved.is_some() {
             detail = "the kernel killed it, because its machine or its cgroup ran out of memory".into();
         }
-        let culprit = self.culprit(crew, post, Fault::Dead, detail);
+        let culprit = self.culprit(crew, local_rank, Fault::Dead, detail);
         // Once may have been another program's doing.
         if starved > Some(1) {
             view.failure.get_or_insert(Error::new(ErrorKind::Budget, format!("{culprit}, and not for the first time")));
@@ -222,9 +230,9 @@ impl Tally {
         (view.progress, view.stuck) = (sighting.progress, RankList::from_iter(sighting.stuck));
         (view.held_back, view.rearmost) = (RankList::from_iter(sighting.held_back), sighting.rearmost);
         view.unserved = RankList::from_iter(sighting.unserved);
-        view.stopped = sighting
-            .suspended
-            .map(|(post, age)| (self.culprit(crew, post, Fault::Stopped, "its process is suspended".into()), age));
+        view.stopped = sighting.suspended.map(|(local_rank, age)| {
+            (self.culprit(crew, local_rank, Fault::Stopped, "its process is suspended".into()), age)
+        });
         let ranks_at = |wanted| {
             self.stages
                 .iter()
@@ -235,9 +243,10 @@ impl Tally {
         (view.joined, view.missing) =
             (self.reached[CrewStage::Joined as usize] as u32, self.bystander.or(ranks_at(CrewStage::Spawned).next()));
         view.early = ranks_at(CrewStage::Done).collect();
-        self.hung_up = self.hung_up.or(sighting.ended.filter(|_| !self.is_released).map(|post| (post, now)));
-        if let Some((post, _)) = self.hung_up.filter(|(_, since)| now - *since >= SYMPTOM_GRACE / 2) {
-            self.bury_hung_up(crew, post, view);
+        self.hung_up =
+            self.hung_up.or(sighting.ended.filter(|_| !self.is_released).map(|local_rank| (local_rank, now)));
+        if let Some((local_rank, _)) = self.hung_up.filter(|(_, since)| now - *since >= SYMPTOM_GRACE / 2) {
+            self.bury_hung_up(crew, local_rank, view);
         }
     }
 }

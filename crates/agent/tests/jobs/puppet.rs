@@ -9,7 +9,9 @@ use std::os::unix::net::{SocketAddr, UnixStream};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use hashferry_control::{Cut, Edit, PROTOCOL_VERSION, Post, Resume, Stats, ToAgent, ToRank, Wait, Welcome, env, wire};
+use hashferry_control::{
+    BoardEntry, Cut, Edit, PROTOCOL_VERSION, Resume, Stats, ToAgent, ToRank, Wait, Welcome, env, wire,
+};
 use serde::{Deserialize, Serialize};
 
 /// What every rank does. It is the job's payload.
@@ -83,7 +85,7 @@ pub fn main(arguments: &[String]) -> io::Result<()> {
     let mut puppet = Puppet { socket, requests, rank, script: wire::receive(&script[..])?, saved_round: 0, obeyed: 0 };
     let ToRank::Welcome(welcome) = wire::receive(&puppet.socket)? else { return Ok(()) };
     puppet.ask(&ToAgent::Ready)?;
-    puppet.work(&welcome, &Post::open(&board, welcome.post)?)?;
+    puppet.work(&welcome, &BoardEntry::open(&board, welcome.local_rank)?)?;
     puppet
         .ask(&ToAgent::Done(Stats { rounds: puppet.script.rounds, messages: rank.into(), ..Stats::default() }))
         .map(drop)
@@ -115,7 +117,7 @@ impl Puppet {
         wire::receive(&self.socket)
     }
 
-    fn work(&mut self, welcome: &Welcome, post: &Post) -> io::Result<()> {
+    fn work(&mut self, welcome: &Welcome, entry: &BoardEntry) -> io::Result<()> {
         for (old_rank, resume) in welcome.inherited.iter().flat_map(|(_, ranks)| ranks) {
             self.check(Some(*old_rank), resume)?;
             println!("inherited rank {old_rank}");
@@ -125,14 +127,14 @@ impl Puppet {
             self.saved_round = resume.round;
         }
         for round in self.saved_round + 1..=self.script.rounds {
-            post.show_round(round);
+            entry.show_round(round);
             std::thread::sleep(self.script.round_time);
-            self.misbehave(round, welcome.size, post)?;
+            self.misbehave(round, welcome.size, entry)?;
             let order = loop {
-                let seen = post.changes();
-                match post.reach(round) {
+                let seen = entry.changes();
+                match entry.reach(round) {
                     Some(order) => break order,
-                    None => post.await_change(seen, Duration::from_millis(50)),
+                    None => entry.await_change(seen, Duration::from_millis(50)),
                 }
             };
             let is_ordered = order.number > self.obeyed && round >= order.any_from;
@@ -149,14 +151,14 @@ impl Puppet {
             {
                 let mut bytes = vec![0; lengths[0] as usize];
                 self.requests.read_exact_at(&mut bytes, 0)?;
-                self.misbehave(self.script.rounds + u64::from(bytes[0]), welcome.size, post)?;
+                self.misbehave(self.script.rounds + u64::from(bytes[0]), welcome.size, entry)?;
                 self.tell(&ToAgent::Answer { id, bytes: bytes.into_iter().rev().collect() })?;
             }
         }
         Ok(())
     }
 
-    fn misbehave(&mut self, round: u64, size: u32, post: &Post) -> io::Result<()> {
+    fn misbehave(&mut self, round: u64, size: u32, entry: &BoardEntry) -> io::Result<()> {
         let Some((rank, _, trick)) = self.script.cue.filter(|(_, cue, _)| *cue == round) else { return Ok(()) };
         if (rank != self.rank && trick != Trick::Deadlock)
             || self.script.once.as_ref().is_some_and(|path| File::create_new(path).is_err())
@@ -181,7 +183,7 @@ impl Puppet {
             Trick::HangOnFile(time) => hang_on_file(self.script.once.as_ref().unwrap(), time)?,
             Trick::CutAlone => self.cut(round)?,
             Trick::Deadlock => {
-                post.show_wait(Wait::Receive((self.rank + 1) % size), 1);
+                entry.show_wait(Wait::Receive((self.rank + 1) % size), 1);
                 std::thread::sleep(Duration::MAX);
             }
         }

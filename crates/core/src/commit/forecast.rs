@@ -32,7 +32,7 @@ impl Commits {
         if self.last_commit_safe_point >= safe_point || self.every_rounds.is_some() {
             return Ok(false);
         }
-        rounds.broadcast_value(&self.agent.as_ref().is_some_and(|agent| agent.post.is_commit_dear()))
+        rounds.broadcast_value(&self.agent.as_ref().is_some_and(|agent| agent.board_entry.is_commit_dear()))
     }
 
     /// `began` is when the solver was asked for its regions, which may take it long. Returns the bytes.
@@ -57,7 +57,7 @@ impl Commits {
         };
         let shelved_bytes = save.unsaved_shelved_bytes();
         let bytes = shelved_bytes as usize + save.regions.iter().map(cut_bytes).sum::<usize>();
-        self.agent.iter().for_each(|agent| agent.post.show_cut_bytes(occasion == Occasion::Cheap, bytes as u64));
+        self.agent.iter().for_each(|agent| agent.board_entry.show_cut_bytes(occasion == Occasion::Cheap, bytes as u64));
         let now = Instant::now();
         self.forecasts.0[occasion as usize] = now + FORECAST_INTERVAL.max(RUN_PER_FORECAST * (now - began));
         bytes as u64

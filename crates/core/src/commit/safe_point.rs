@@ -9,7 +9,7 @@ use crate::bounds::RESIDENT_CHECK;
 use crate::layers::Layers;
 use crate::link::{Label, Supervisor};
 use crate::round::Rounds;
-use hashferry_control::{Level, Order, Post};
+use hashferry_control::{BoardEntry, Level, Order};
 use std::time::{Duration, Instant};
 
 /// The kinds of safe point. Images at one kind are alike in size.
@@ -99,7 +99,7 @@ impl SafePoint<'_> {
         self.rounds.all_reduce(&mut sums, u64::saturating_add)?;
         let is_too_large = sums[0] > sums[1];
         if is_too_large {
-            self.commits.agent().post.show_declined(self.commits.obeyed_order);
+            self.commits.agent().board_entry.show_declined(self.commits.obeyed_order);
         }
         Ok(is_too_large)
     }
@@ -134,7 +134,7 @@ impl SafePoint<'_> {
         let is_near_budget = self.admission.is_near_budget();
         let commits = &mut *self.commits;
         let Some(agent) = &commits.agent else { return Ok(None) };
-        agent.post.show_near_budget(is_near_budget);
+        agent.board_entry.show_near_budget(is_near_budget);
         commits.leash.wait_for_slack();
         // What a resumed rank does before its first safe point is mostly reading its state back.
         if is_first && commits.resumed_round.is_some() {
@@ -173,18 +173,20 @@ impl Commits {
         self.exposure.run_until(self.clock(now));
         let agent = self.agent.as_ref().expect("commits are on");
         let is_bounded = self.every_rounds.is_none() && occasion != Occasion::Awaited;
-        let mut must_wait = |post: &Post, order| {
-            is_bounded && self.exposure.must_wait(post.committed(), order, self.obeyed_order) && !post.has_waiver()
+        let mut must_wait = |board_entry: &BoardEntry, order| {
+            is_bounded
+                && self.exposure.must_wait(board_entry.committed(), order, self.obeyed_order)
+                && !board_entry.has_waiver()
         };
-        match agent.post.reach(self.safe_point) {
-            Some(order) if !must_wait(&agent.post, order) => Ok(order),
+        match agent.board_entry.reach(self.safe_point) {
+            Some(order) if !must_wait(&agent.board_entry, order) => Ok(order),
             _ => agent.wait_at(self.safe_point, &mut must_wait).inspect(|_| self.rest()),
         }
     }
 
     /// It stands still while the job waits for a request.
     pub(super) fn clock(&self, now: Instant) -> Duration {
-        (now - self.join_time).saturating_sub(self.agent().post.idle_time())
+        (now - self.join_time).saturating_sub(self.agent().board_entry.idle_time())
     }
 
     /// The time since the last safe point was no work that a crash could lose.

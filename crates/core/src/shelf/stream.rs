@@ -103,12 +103,12 @@ impl Stream {
 
     /// Whether the disk is so slow that it should get only what there is no room for.
     pub fn is_slow(&self) -> bool {
-        self.depot.agent.post.deposit_time() > deposit_allowance(self.depot.opened.elapsed())
+        self.depot.agent.board_entry.deposit_time() > deposit_allowance(self.depot.opened.elapsed())
     }
 
     /// Whether the job is one that lasts long enough to be cut.
     pub fn has_seen_cut(&self) -> bool {
-        self.depot.resumed_from > 0 || self.depot.agent.post.committed() > 0
+        self.depot.resumed_from > 0 || self.depot.agent.board_entry.committed() > 0
     }
 
     pub fn folder_is_kept(&self) -> bool {

@@ -99,7 +99,7 @@ impl World {
     /// A job that is on course to end within seconds of its start makes no commit but its last.
     pub fn show_progress(&self, keys: u64, work_done: u64, work_total: u64) {
         if let Some(agent) = &self.agent {
-            agent.post.show_progress(keys, work_done, work_total, None);
+            agent.board_entry.show_progress(keys, work_done, work_total, None);
         }
     }
 

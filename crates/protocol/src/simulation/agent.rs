@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hashferry_store::simulation::restore;
-use hashferry_store::{Done, Epoch, Inventory, Kind, Parcel};
+use hashferry_store::{Done, Epoch, Inventory, Kind, Shipment};
 
 use super::absences::LAST_OF_A_BUILD;
 use super::ranks::{Crew, LAST_OF_A_TRIAL, LAST_SAFE_POINT, Rank};
@@ -55,7 +55,7 @@ impl World {
                     (view.stage, view.fingerprint) = (view.stage.max(stage), Some([1; 32]));
                 }
             }
-            Due::Rank(epoch, post) => self.step_rank(machine, epoch, post)?,
+            Due::Rank(epoch, local_rank) => self.step_rank(machine, epoch, local_rank)?,
             Due::Fetch(epoch, from, ranks) => self.fetch(machine, epoch, from, ranks)?,
             Due::Fetched(epoch, from) => agent.node.fetched(epoch, from),
             Due::Rebuild(epoch, rebuild) => self.rebuild(machine, epoch, rebuild)?,
@@ -98,7 +98,7 @@ impl World {
         if is_tidy { agent.runner.tidy() } else { Ok(()) }
     }
 
-    fn step_rank(&mut self, machine: u16, epoch: Epoch, post: usize) -> io::Result<()> {
+    fn step_rank(&mut self, machine: u16, epoch: Epoch, local_rank: usize) -> io::Result<()> {
         let (every, most_millis) =
             if let Pace::EveryRounds(every) = self.config.pace { (Some(every), 200) } else { (None, 1500) };
         let most_millis = if self.parity.has_even_steps { 50 } else { most_millis };
@@ -108,7 +108,7 @@ impl World {
             [self.parity.is_pruning, self.parity.is_built].map(|it| it.is_some_and(|it| it(now)));
         let Some((crew, view)) = self.crew(machine, epoch) else { return Ok(()) };
         let (store, buddy, rank) =
-            (crew.store.clone().expect("it is open"), crew.layout.buddy(place), &mut crew.ranks[post]);
+            (crew.store.clone().expect("it is open"), crew.layout.buddy(place), &mut crew.ranks[local_rank]);
         if rank.passed == LAST_SAFE_POINT {
             return Ok(());
         }
@@ -128,7 +128,7 @@ impl World {
             (view.is_disk_tight, view.lacks_disk, view.is_disk_small) = (is_tight, is_tight, is_tight);
         }
         deposit.map(|deposit| store.add_cut(epoch, deposit)).transpose()?;
-        if let Some(parcel) = cut {
+        if let Some(shipment) = cut {
             let (number, mut copy) = (rank.rank, std::mem::take(&mut rank.unsent));
             view.last_cut = view.last_cut.max(rank.passed);
             if number == 0 && store.old_processes().is_some() && rank.passed <= LAST_OF_A_TRIAL {
@@ -136,7 +136,7 @@ impl World {
             }
             let (place, content) = (Some((epoch, rank.passed)), rank.content.clone());
             self.oracle.rank_cuts(place, number, content);
-            if store.add_cut(epoch, parcel)? {
+            if store.add_cut(epoch, shipment)? {
                 self.agent(machine).expect("it lives").node.cuts_are_ready(epoch);
             }
             if let Some(buddy) = buddy {
@@ -146,23 +146,23 @@ impl World {
             }
         }
         let delay = self.work_time + millis(self.rng.u64(..most_millis));
-        self.after(delay, machine, Due::Rank(epoch, post));
+        self.after(delay, machine, Due::Rank(epoch, local_rank));
         Ok(())
     }
 
-    /// Parcels arrive in order, but perhaps long after their attempt has ended.
+    /// Shipments arrive in order, but perhaps long after their attempt has ended.
     fn take_shipment(&mut self, machine: u16, from: u16, epoch: Epoch) -> io::Result<()> {
         if !self.are_joined(machine, from) {
             self.after(millis(400), machine, Due::Shipment(from, epoch));
             return Ok(());
         }
-        let bytes = self.shipments.entry((from, epoch)).or_default().pop_front().expect("each parcel is due once");
+        let bytes = self.shipments.entry((from, epoch)).or_default().pop_front().expect("each shipment is due once");
         let agent = self.agent(machine).expect("it lives");
-        // A connection ends with the first parcel that cannot be stored.
+        // A connection ends with the first shipment that cannot be stored.
         let store = agent.crew.as_ref().and_then(|crew| crew.store.as_ref()).filter(|_| !agent.has_failed);
         let mut rest = &bytes[..];
         while let Some(store) = store.filter(|_| !rest.is_empty()) {
-            if store.add_cut(epoch, Parcel::receive(&mut rest, store, &mut Vec::new())?)? {
+            if store.add_cut(epoch, Shipment::receive(&mut rest, store, &mut Vec::new())?)? {
                 agent.node.cuts_are_ready(store.epoch);
             }
         }
@@ -308,7 +308,7 @@ impl World {
         let serves = matches!(self.config.rebuild, Rebuild::Always | Rebuild::WithRecap);
         let (now, room_bytes) = (self.now, self.config_of(machine).means.room_bytes);
         let Some((crew, view)) = epoch.and_then(|epoch| self.crew(machine, epoch)) else { return Ok(()) };
-        let (epoch, posts) = (crew.epoch, crew.ranks.len());
+        let (epoch, local_ranks) = (crew.epoch, crew.ranks.len());
         if matches!(order, CrewOrder::Committed(LAST_OF_A_BUILD..)) && serves {
             view.longest_request = Some(Duration::ZERO);
         }
@@ -320,14 +320,14 @@ impl World {
                 self.welcome(machine, epoch, &late_copies)?
             }
             // A rank needs one byte.
-            CrewOrder::Start(_) if posts as u64 > room_bytes => {
+            CrewOrder::Start(_) if local_ranks as u64 > room_bytes => {
                 view.failure = Some(Error::new(ErrorKind::Budget, "it does not fit"));
                 view.failed_after = Some(0);
             }
             CrewOrder::Start(_) => {
                 view.need_bytes = 1;
                 crew.ranks.iter_mut().for_each(|rank| rank.exposure.rest_until(now));
-                (0..posts).for_each(|post| self.soon(machine, Due::Rank(epoch, post)));
+                (0..local_ranks).for_each(|local_rank| self.soon(machine, Due::Rank(epoch, local_rank)));
             }
             CrewOrder::Hold(turn) => {
                 (crew.is_held, view.held) = (true, (turn, crew.ranks.iter().map(|rank| rank.shown).max().unwrap_or(0)))
@@ -373,11 +373,11 @@ impl World {
         let place = from.map(|commit| (commit.epoch, commit.safe_point));
         self.oracle.ranks_go_on(epoch, place)?;
         self.note_if_whole(machine, epoch);
-        for (post, rank) in own.into_iter().enumerate() {
+        for (local_rank, rank) in own.into_iter().enumerate() {
             let recap = self.recap.as_ref().filter(|_| self.ranks_keep_recap && rank % 3 == 0);
             // As postcard writes one short request.
             let recap = recap.map(|requests| [&[requests[0].len() as u8], &requests[0][..]].concat());
-            let own = &mut self.crew(machine, epoch).expect("it still lives").0.ranks[post];
+            let own = &mut self.crew(machine, epoch).expect("it still lives").0.ranks[local_rank];
             own.recap = recap;
             let unsent = &mut own.unsent;
             if late_copies.contains(&rank)
@@ -391,7 +391,7 @@ impl World {
                     Err(error) => return self.suffer_in_attempt(machine, &error),
                 };
                 self.oracle.rank_reads(place, old, &content)?;
-                let rank = &mut self.crew(machine, epoch).expect("it still lives").0.ranks[post];
+                let rank = &mut self.crew(machine, epoch).expect("it still lives").0.ranks[local_rank];
                 if store.inherited_processes().is_none() {
                     (rank.content, rank.passed) = (content, place.map_or(0, |(_, safe_point)| safe_point));
                 }
@@ -405,7 +405,7 @@ impl World {
 }
 
 /// Cuts cost next to nothing, so one comes each second. Each commit shows what a copied byte costs.
-fn show_prices(view: &mut CrewView, cut: Option<&Parcel>, are_copies_dear: bool) {
+fn show_prices(view: &mut CrewView, cut: Option<&Shipment>, are_copies_dear: bool) {
     (view.forecast.any_cut_bytes, view.uncopied_bytes) = (Some(0), u64::from(are_copies_dear) << 40);
     if cut.is_some_and(|cut| cut.kind == Kind::Cut) {
         let price = Price { cost: millis(1), latency: millis(1) };

@@ -7,7 +7,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use hashferry_control::{Cut, ENGINE_STREAM, Edit, Exposure, Level, Order, RECAP_STREAM};
 use hashferry_store::simulation::{Content, Shelves};
-use hashferry_store::{CutWriter, Epoch, Inventory, Parcel, Recap, Store};
+use hashferry_store::{CutWriter, Epoch, Inventory, Recap, Shipment, Store};
 
 use crate::Layout;
 
@@ -73,7 +73,7 @@ impl Rank {
     }
 
     /// On its way to every other safe point it makes a deposit, and reads some back.
-    pub fn work(&mut self, store: &Arc<Store>) -> io::Result<Option<Parcel>> {
+    pub fn work(&mut self, store: &Arc<Store>) -> io::Result<Option<Shipment>> {
         let mut rng = Rng::with_seed(!store.epoch.id ^ self.passed << 32 ^ u64::from(self.rank));
         if self.shown > self.passed || rng.bool() {
             return Ok(None);
@@ -83,7 +83,12 @@ impl Rank {
     }
 
     /// Reaches the next safe point, and cuts there if it should.
-    pub fn step(&mut self, store: &Arc<Store>, order: Option<Order>, every: Option<u64>) -> io::Result<Option<Parcel>> {
+    pub fn step(
+        &mut self,
+        store: &Arc<Store>,
+        order: Option<Order>,
+        every: Option<u64>,
+    ) -> io::Result<Option<Shipment>> {
         self.shown = self.passed + 1;
         let Some(order) = order else { return Ok(None) };
         self.passed += 1;
@@ -95,7 +100,7 @@ impl Rank {
         (is_ordered || is_due).then(|| self.cut(store, level)).transpose()
     }
 
-    fn cut(&mut self, store: &Arc<Store>, level: Level) -> io::Result<Parcel> {
+    fn cut(&mut self, store: &Arc<Store>, level: Level) -> io::Result<Shipment> {
         self.exposure.note_cut(self.passed);
         let mut rng = Rng::with_seed(store.epoch.id ^ self.passed << 32 ^ u64::from(self.rank));
         let (mut edits, mut bytes) = self.shelves.cut(&mut self.content, &mut rng, 60);

@@ -77,7 +77,7 @@ pub enum Due {
     /// The next step of a pass over the stock.
     Pass(u64),
     Lend(Epoch, Surveyed),
-    /// The next parcel of a shipment.
+    /// The next shipment from a machine.
     Shipment(u16, Epoch),
 }
 

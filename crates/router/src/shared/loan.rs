@@ -135,13 +135,13 @@ impl Drop for Receipt {
 
 /// Bytes that stay where they lie until it is their turn to travel.
 #[derive(Clone)]
-pub(crate) struct Loan {
+pub(crate) struct LentBytes {
     pub bytes: Stretch,
     /// `None` if nobody waits for them.
     pub receipt: Option<Arc<Receipt>>,
 }
 
-impl Loan {
+impl LentBytes {
     /// Splits off the loan of its first bytes.
     pub fn take(&mut self, bytes: usize) -> Self {
         let first = Self { bytes: self.bytes.part(0..bytes), receipt: self.receipt.clone() };

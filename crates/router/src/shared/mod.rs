@@ -12,7 +12,7 @@ pub use bell::Reasons;
 pub(crate) use bell::{Bell, Peal};
 pub use boxes::{BoxPages, Boxes, SharedBox, may_have_boxes};
 pub(crate) use layout::{Bells, Layout};
-pub(crate) use loan::{Lender, Loan, Owner, Receipt, Stretch};
+pub(crate) use loan::{Lender, LentBytes, Owner, Receipt, Stretch};
 pub use port::Port;
 pub(crate) use ring::Ring;
 pub use tally::Tally;

@@ -12,8 +12,8 @@ use std::io;
 use super::grants::{Ask, Grants};
 use super::landing::Offer;
 use super::mail::{Mail, Way, Wish};
+use super::parking::Parking;
 use super::sheaves::SmallFrame;
-use super::spare::Spare;
 use super::sparse::Sparse;
 use super::{Outlets, Record, defaults};
 use crate::limits::{Credit, ENCLOSED_CREDIT_PARTS, PIECE_BYTES, SHEAF_BYTES, USED_MAIL, USED_MAIL_PIECES};
@@ -41,7 +41,7 @@ pub(super) struct Frames {
     /// Empty ones, whose queues have their memory already.
     used_mail: Vec<Mail>,
     /// By port.
-    pub spares: Vec<Spare>,
+    pub parkings: Vec<Parking>,
     /// By port.
     has_left: Vec<bool>,
     gone: BTreeSet<u32>,
@@ -57,7 +57,7 @@ impl Frames {
             repayable: BTreeSet::new(),
             mail: defaults(outlets.ranks.len()),
             used_mail: Vec::new(),
-            spares: defaults(outlets.ranks.len()),
+            parkings: defaults(outlets.ranks.len()),
             has_left: defaults(outlets.ranks.len()),
             gone: BTreeSet::new(),
         }
@@ -252,22 +252,22 @@ impl Frames {
     fn post(&mut self, outlets: &mut Outlets, port: usize, piece: Record) -> io::Result<u32> {
         let from = piece.head().from;
         self.move_to_mail(outlets, port, from);
-        self.spares[port].has_news = true;
+        self.parkings[port].has_news = true;
         let taken_bytes = self.open_mail(port, from).take(outlets, port, piece)?;
         self.tidy(outlets, port, from);
         Ok(taken_bytes)
     }
 
-    /// Moves early pieces to their receiver's [spare](super::spare) room. Returns whether it has moved any.
+    /// Moves early pieces to their receiver's [parking](super::parking) room. Returns whether it has moved any.
     pub fn park(&mut self, outlets: &mut Outlets, port: usize) -> io::Result<bool> {
-        let (spare, mut parked) = (&mut self.spares[port], Vec::new());
-        if !spare.has_news || !spare.has_room() {
+        let (parking, mut parked) = (&mut self.parkings[port], Vec::new());
+        if !parking.has_news || !parking.has_room() {
             return Ok(false);
         }
         for (&sender, mail) in &mut self.mail[port] {
-            parked.extend(Some((sender, spare.park(&mut mail.pieces)?)).filter(|&(_, bytes)| bytes > 0));
+            parked.extend(Some((sender, parking.park(&mut mail.pieces)?)).filter(|&(_, bytes)| bytes > 0));
         }
-        spare.has_news = !spare.has_room();
+        parking.has_news = !parking.has_room();
         parked.iter().for_each(|&(sender, bytes)| self.give_credit(outlets, sender, bytes));
         Ok(!parked.is_empty())
     }

@@ -9,7 +9,7 @@ use super::landing::Offer;
 use super::spread::Frame;
 use super::{Record, Switch};
 use crate::limits::{MAX_WAITING_LOANS, SHEAF_BYTES};
-use crate::shared::Loan;
+use crate::shared::LentBytes;
 use crate::wire::{
     EVERYONE, FRAME_HEADER_BYTES, HEAD_BYTES, Head, Kind, Lent, LentPost, Place, Sheaf, Span, malformed, take,
 };
@@ -46,7 +46,7 @@ struct LentFrame {
     header: [u8; FRAME_HEADER_BYTES],
     sent_of_header: usize,
     /// What is yet to be sent.
-    payload: [Loan; 2],
+    payload: [LentBytes; 2],
 }
 
 impl Switch {
@@ -141,9 +141,9 @@ impl Switch {
         let (lender, is_gift) = (&self.outlets.lenders[port], head.kind() == Some(Kind::Give));
         let (stretches, receipt) = ([lender.stretch(first)?, lender.stretch(second)?], lender.receipt(is_gift));
         for room in stretches.iter().filter(|_| is_gift) {
-            self.frames.spares[port].give(*header.first_chunk().expect("it starts with the terms"), &receipt, room);
+            self.frames.parkings[port].give(*header.first_chunk().expect("it starts with the terms"), &receipt, room);
         }
-        let payload = stretches.map(|bytes| Loan { bytes, receipt: Some(receipt.clone()) });
+        let payload = stretches.map(|bytes| LentBytes { bytes, receipt: Some(receipt.clone()) });
         self.intakes[port].lent.push_back(LentFrame { to: head.to, header, sent_of_header: 0, payload });
         self.send_lent(port).map(drop)
     }

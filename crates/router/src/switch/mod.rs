@@ -7,12 +7,12 @@ mod intake;
 mod landing;
 mod mail;
 mod outgoing;
+mod parking;
 mod queue;
 mod record;
 mod sheaves;
 #[cfg(test)]
 mod simulation;
-mod spare;
 mod sparse;
 mod spread;
 

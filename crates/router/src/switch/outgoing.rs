@@ -18,7 +18,7 @@ pub(crate) struct Outgoing {
     chain: Chain,
     /// Room for a seal, and the small records that will share it.
     batch: Vec<u8>,
-    /// Since nothing was last sealed, more than parts of parcels have been.
+    /// Since nothing was last sealed, more than parts of hop messages have been.
     is_urgent: bool,
 }
 
@@ -36,14 +36,14 @@ impl Outgoing {
 
     /// The start of that, as it goes on a socket. Sealing brings it into the cache, where the kernel then finds it.
     ///
-    /// Also returns whether its last packet may wait to be filled. Nobody waits for parts but with their parcel's end.
+    /// Also returns whether its last packet may wait to be filled. Nobody waits for parts but with their hop message's end.
     pub fn ready(&mut self) -> io::Result<(&mut Queue, bool)> {
         self.is_urgent &= self.sealed.bytes() > 0;
         while self.sealed.bytes() < SEALED_AHEAD_BYTES
             && let Some(mut record) = self.unsealed.pop()
         {
             record.load()?;
-            self.is_urgent |= record.head().kind() != Some(Kind::PartOfParcel);
+            self.is_urgent |= record.head().kind() != Some(Kind::PartOfHopMessage);
             if record.head().is_lone() {
                 self.seal_alone(record);
             } else {

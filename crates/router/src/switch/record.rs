@@ -4,20 +4,20 @@ use std::io;
 
 use zerocopy::IntoBytes;
 
-use crate::shared::Loan;
+use crate::shared::LentBytes;
 use crate::wire::{HEAD_BYTES, Head};
 
 pub(crate) struct Record {
     /// Its head, and the bytes that the router holds itself.
     pub front: Vec<u8>,
     /// The rest, which lies in a rank's box.
-    pub tail: Option<Loan>,
-    /// It has waited in its receiver's [spare](super::spare) room, and has been credited for.
+    pub tail: Option<LentBytes>,
+    /// It has waited in its receiver's [parking](super::parking) room, and has been credited for.
     pub is_parked: bool,
 }
 
 impl Record {
-    pub fn lent(head: Head, tail: Loan) -> Self {
+    pub fn lent(head: Head, tail: LentBytes) -> Self {
         Self { front: head.as_bytes().to_vec(), is_parked: tail.receipt.is_none(), tail: Some(tail) }
     }
 

@@ -16,9 +16,9 @@ use crate::data_file::read_all;
 use crate::inventory::Inventory;
 use crate::live::Store;
 use crate::mutation::Mutation;
-use crate::parcel::{Kind, without_point};
 use crate::record::Commit;
 use crate::save::number_beside;
+use crate::shipment::{Kind, without_point};
 
 /// Asks for some ranks of one machine, at the save that has been surveyed.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

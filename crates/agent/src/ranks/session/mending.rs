@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use hashferry_control::{Edit, ToRank};
-use hashferry_store::{ANNEX, CutWriter, Kind, Parcel, Store};
+use hashferry_store::{ANNEX, CutWriter, Kind, Shipment, Store};
 
 use super::Session;
 use crate::ranks::shared::News;
@@ -29,13 +29,13 @@ impl Mending {
         !self.asked.is_empty()
     }
 
-    /// Call before a parcel is added to the store.
-    pub fn note(&mut self, store: &Store, parcel: &Parcel) -> io::Result<()> {
-        if parcel.kind == Kind::Mend {
+    /// Call before a shipment is added to the store.
+    pub fn note(&mut self, store: &Store, shipment: &Shipment) -> io::Result<()> {
+        if shipment.kind == Kind::Mend {
             self.asked.clear();
         } else if std::mem::take(&mut self.checks_next_cut) {
             self.is_checking = true;
-            store.begin_check(parcel.cut.safe_point)?;
+            store.begin_check(shipment.cut.safe_point)?;
         }
         Ok(())
     }
@@ -43,12 +43,12 @@ impl Mending {
 
 impl Session {
     pub(super) fn ask_for_lost_streams(&mut self) {
-        let (Some(post), Some(terms), None) = (self.post, &self.terms, &self.cut) else { return };
+        let (Some(local_rank), Some(terms), None) = (self.local_rank, &self.terms, &self.cut) else { return };
         let awaits_commit = self.uncommitted.back().is_some_and(|(_, is_awaited, _)| *is_awaited);
         if self.mending.is_due() || !(awaits_commit || self.mending.is_checking) {
             return;
         }
-        self.mending.asked = terms.store.lost_streams(self.shared.ranks[post]);
+        self.mending.asked = terms.store.lost_streams(self.shared.ranks[local_rank]);
         if self.mending.is_due() {
             self.say(&ToRank::Lost(self.mending.asked.clone()));
         } else if std::mem::take(&mut self.mending.is_checking) {

@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 
-use hashferry_control::Post;
+use hashferry_control::BoardEntry;
 use hashferry_testing::Leash;
 use rustix::process::Signal;
 use serde_json::Value;
@@ -156,9 +156,9 @@ impl Running {
         let is_board =
             |path: &PathBuf| fs::read_link(path).is_ok_and(|name| name.to_string_lossy().contains("hashferry-board"));
         let board = fs::File::options().read(true).write(true).open(files.into_iter().find(is_board).unwrap()).unwrap();
-        let post = Post::open(&board, 1).unwrap();
+        let entry = BoardEntry::open(&board, 1).unwrap();
         let rank = self
-            .hold_until(|run| run.committed_round() >= phase.start || post.round() >= phase.start.midpoint(phase.end));
+            .hold_until(|run| run.committed_round() >= phase.start || entry.round() >= phase.start.midpoint(phase.end));
         self.wait_for("the commit", |run| (run.committed_round() >= phase.start).then_some(rank))
     }
 

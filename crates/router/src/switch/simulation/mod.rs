@@ -170,7 +170,7 @@ impl World {
             return self.switches[other].take_record(back, record).map(|()| true);
         }
         while let Some(record) = outlets.to_links[link].pop() {
-            let kinds = [Kind::PartOfParcel, Kind::EndOfParcel, Kind::Ready].map(Some);
+            let kinds = [Kind::PartOfHopMessage, Kind::EndOfHopMessage, Kind::Ready].map(Some);
             self.sent
                 .iter_mut()
                 .zip(kinds)

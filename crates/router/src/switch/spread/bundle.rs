@@ -1,4 +1,4 @@
-//! What a parcel holds: some of the segments that one rank has for the ranks of one router, or a slice of a long one.
+//! What a hop message holds: some of the segments that one rank has for the ranks of one router, or a slice of a long one.
 //!
 //! A bundle starts with that rank's number, the rank from which the first gap counts, and its length. A slice adds P to
 //! the first, has its owner as the second, and then gives its place in the segment and that segment's length.

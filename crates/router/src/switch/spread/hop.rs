@@ -4,7 +4,7 @@ use std::io;
 
 use super::bundle::{BUNDLE_FRONT_BYTES, Bundle};
 use super::news::News;
-use crate::limits::PARCEL_PART_BYTES;
+use crate::limits::HOP_MESSAGE_PART_BYTES;
 use crate::placement::RouterStage;
 use crate::switch::{Outlets, Record};
 use crate::wire::{HEAD_BYTES, Head, Kind, malformed};
@@ -20,11 +20,11 @@ pub(super) struct Peer {
     /// Those that have not been sent. The last is open.
     parts: Vec<Vec<u8>>,
     pub bytes: usize,
-    /// It can take a parcel of any size.
+    /// It can take a hop message of any size.
     pub is_ready: bool,
     /// It knows that this router can.
     pub is_told: bool,
-    /// The parcel for it has ended.
+    /// The hop message for it has ended.
     pub is_sent: bool,
     /// Its own has.
     pub is_heard: bool,
@@ -39,9 +39,9 @@ pub(super) struct Hop {
     pub peers: Vec<Peer>,
     /// By digit: the peer that it leads to.
     pub targets: Vec<usize>,
-    /// The largest parcel for a target that is not ready.
+    /// The largest hop message for a target that is not ready.
     pub early_bytes: usize,
-    /// That of the parcels which have ended.
+    /// That of the hop messages which have ended.
     news: Option<News>,
 }
 
@@ -67,7 +67,7 @@ impl Hop {
         Self { stage, names: [0, number], peers, targets, early_bytes: 0, news: None }
     }
 
-    /// Makes a new one part of a spread. `early_bytes` is for all of its parcels.
+    /// Makes a new one part of a spread. `early_bytes` is for all of its hop messages.
     pub fn begin(&mut self, spread: u32, early_bytes: usize) {
         (self.names[0], self.early_bytes) = (spread, early_bytes / (self.targets.len() - 1));
     }
@@ -86,16 +86,16 @@ impl Hop {
     /// Sends what has been packed for a peer. Returns how much that was.
     pub fn flush(&mut self, outlets: &mut Outlets, peer: usize) -> usize {
         for mut part in std::mem::take(&mut self.peers[peer].parts) {
-            self.head(Kind::PartOfParcel, part.len() - HEAD_BYTES).rewrite(&mut part);
+            self.head(Kind::PartOfHopMessage, part.len() - HEAD_BYTES).rewrite(&mut part);
             self.send(outlets, peer, part.into());
         }
         std::mem::take(&mut self.peers[peer].bytes)
     }
 
-    /// Ends the parcel for a peer, which must have been flushed.
+    /// Ends the hop message for a peer, which must have been flushed.
     pub fn end(&mut self, outlets: &mut Outlets, peer: usize, news: &[u8]) {
         self.peers[peer].is_sent = true;
-        self.send(outlets, peer, Record::copied(self.head(Kind::EndOfParcel, news.len()), news));
+        self.send(outlets, peer, Record::copied(self.head(Kind::EndOfHopMessage, news.len()), news));
     }
 
     /// Tells a peer that this router is ready.
@@ -139,9 +139,9 @@ impl Peer {
     #[inline]
     pub fn pack(&mut self, bundle: &Bundle<'_>, ranks: u32) -> usize {
         let (most_bytes, before) = (BUNDLE_FRONT_BYTES + bundle.segments.rest.len(), self.bytes);
-        if self.parts.last().is_none_or(|part| part.len() + most_bytes > PARCEL_PART_BYTES) {
-            // Most parcels of a small spread never need a whole part.
-            let mut part = Vec::with_capacity(if self.parts.is_empty() { HEAD_BYTES } else { PARCEL_PART_BYTES });
+        if self.parts.last().is_none_or(|part| part.len() + most_bytes > HOP_MESSAGE_PART_BYTES) {
+            // Most hop messages of a small spread never need a whole part.
+            let mut part = Vec::with_capacity(if self.parts.is_empty() { HEAD_BYTES } else { HOP_MESSAGE_PART_BYTES });
             part.resize(HEAD_BYTES, 0);
             self.parts.push(part);
             self.bytes += HEAD_BYTES;
@@ -149,7 +149,7 @@ impl Peer {
         let part = self.parts.last_mut().expect("one is open");
         let start = part.len();
         if start + most_bytes > part.capacity() {
-            part.reserve_exact((2 * (start + most_bytes)).min(PARCEL_PART_BYTES).max(start + most_bytes) - start);
+            part.reserve_exact((2 * (start + most_bytes)).min(HOP_MESSAGE_PART_BYTES).max(start + most_bytes) - start);
         }
         bundle.write(part, ranks);
         self.bytes += part.len() - start;

@@ -1,7 +1,7 @@
 //! The spread: a sparse exchange of all ranks with all.
 //!
 //! A rank's frame stays in its box, and so does its result. Once all of its ranks have posted, a router begins the
-//! [transfer]. It sends one *parcel* to each neighbour of each hop of a grid, in small parts. A part holds
+//! [transfer]. It sends one *hop message* to each neighbour of each hop of a grid, in small parts. A part holds
 //! [bundles](bundle), which relays pass on whole. Nobody ends a spread before all have posted, so a neighbour is at most
 //! one spread ahead.
 
@@ -39,7 +39,7 @@ pub(crate) enum Bug {
 
 /// What one rank has handed over for the next transfer.
 #[derive(Default)]
-struct Post {
+struct Handover {
     frame: Option<Frame>,
     /// Where the rank would like its result.
     room: Option<Stretch>,
@@ -52,7 +52,7 @@ pub(super) struct Spread {
     room_bytes: u64,
     /// The spreads that have ended. It wraps around.
     number: u32,
-    posts: Vec<Post>,
+    handovers: Vec<Handover>,
     /// What has come for the next transfer, each with its link. Senders keep it [small](Allowance::early_bytes).
     early: Vec<(usize, Record)>,
     transfer: Option<Transfer>,
@@ -68,7 +68,7 @@ impl Spread {
             allowance: Allowance::fitted(&outlets.placement, 0, room_bytes),
             room_bytes,
             number: 0,
-            posts: defaults(outlets.ranks.len()),
+            handovers: defaults(outlets.ranks.len()),
             early: Vec::new(),
             transfer: None,
             departure: None,
@@ -77,16 +77,16 @@ impl Spread {
 
     /// Notes where a rank would like the result of the spread that it is about to post.
     pub fn offer(&mut self, port: usize, room: Stretch) {
-        self.posts[port].room = Some(room);
+        self.handovers[port].room = Some(room);
     }
 
     pub fn post(&mut self, outlets: &mut Outlets, port: usize, frame: Frame) -> io::Result<()> {
         if self.has_posted(port) {
             return Err(malformed());
         }
-        self.posts[port].frame = Some(frame);
+        self.handovers[port].frame = Some(frame);
         self.report_departure(outlets, port);
-        if self.posts.iter().any(|post| post.frame.is_none()) {
+        if self.handovers.iter().any(|one| one.frame.is_none()) {
             return Ok(());
         }
         // The simulation has one of its own.
@@ -94,12 +94,12 @@ impl Spread {
             let rank_bytes = outlets.lenders.iter().map(|lender| lender.tally().peak_bytes()).min();
             self.allowance = Allowance::fitted(&outlets.placement, rank_bytes.unwrap_or(0), self.room_bytes);
         }
-        let posts = self.posts.iter_mut().map(std::mem::take).filter_map(|post| Some((post.frame?, post.room)));
+        let handovers = self.handovers.iter_mut().map(std::mem::take).filter_map(|one| Some((one.frame?, one.room)));
         let transfer = self.transfer.insert(Transfer::new(
             outlets,
             (&self.plans[self.choice.grid()], self.allowance),
             self.number,
-            posts,
+            handovers,
         ));
         std::mem::take(&mut self.early).into_iter().try_for_each(|(link, record)| transfer.take(outlets, link, &record))
     }
@@ -111,7 +111,7 @@ impl Spread {
         match (spreads_ahead, &mut self.transfer) {
             (0, Some(transfer)) => return transfer.take(outlets, link, &record),
             (0, None) | (1, Some(_)) => self.early.push((link, record)),
-            // It has crossed the end of a parcel that did not need it.
+            // It has crossed the end of a hop message that did not need it.
             (..0, _) if head.kind() == Some(Kind::Ready) => {}
             _ => return Err(malformed()),
         }
@@ -139,7 +139,7 @@ impl Spread {
     }
 
     fn has_posted(&self, port: usize) -> bool {
-        self.transfer.is_some() || self.posts[port].frame.is_some()
+        self.transfer.is_some() || self.handovers[port].frame.is_some()
     }
 
     pub fn posted_by(&self, port: usize) -> u32 {
@@ -150,7 +150,7 @@ impl Spread {
         let spreads_to_go = |gone: Head| gone.number.wrapping_sub(self.number) as i32;
         if self.departure.is_none_or(|earlier| spreads_to_go(departure) < spreads_to_go(earlier)) {
             self.departure = Some(departure);
-            (0..self.posts.len()).for_each(|port| self.report_departure(outlets, port));
+            (0..self.handovers.len()).for_each(|port| self.report_departure(outlets, port));
         }
     }
 
@@ -166,7 +166,7 @@ impl Spread {
     pub fn awaited(&self, outlets: &Outlets) -> u32 {
         match &self.transfer {
             Some(transfer) => transfer.awaited_link().map_or(outlets.ranks[0], |link| outlets.first_rank_over(link)),
-            None => outlets.ranks[self.posts.iter().position(|post| post.frame.is_none()).unwrap_or(0)],
+            None => outlets.ranks[self.handovers.iter().position(|one| one.frame.is_none()).unwrap_or(0)],
         }
     }
 

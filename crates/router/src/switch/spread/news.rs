@@ -1,4 +1,4 @@
-//! What all ranks learn of each other in a spread. It gathers from hop to hop, at the end of each parcel.
+//! What all ranks learn of each other in a spread. It gathers from hop to hop, at the end of each hop message.
 
 use std::io;
 
@@ -77,7 +77,7 @@ impl News {
         }
     }
 
-    /// The body of the record that ends a parcel.
+    /// The body of the record that ends a hop message.
     pub fn to_bytes(&self) -> Vec<u8> {
         let riders = Riders { sums: self.sums.len() as u16, maxima: self.maxima.len() as u16 };
         let [sums, nearer_sums, maxima] = [&self.sums, &self.nearer_sums, &self.maxima].map(|words| words.as_bytes());

@@ -99,7 +99,7 @@ pub(super) struct Transfer {
     hops_over: usize,
     news: News,
     is_large: bool,
-    /// The first rank of the router whose parcel has last ended.
+    /// The first rank of the router whose hop message has last ended.
     last_rank: Option<u32>,
 }
 
@@ -140,7 +140,7 @@ impl Transfer {
         let peer = hop.peer_at(link).ok_or_else(malformed)?;
         match head.kind() {
             Some(Kind::Ready) => (hop.peers[peer].is_ready, self.is_large) = (true, true),
-            Some(Kind::EndOfParcel) => {
+            Some(Kind::EndOfHopMessage) => {
                 hop.hear_end(peer, body)?;
                 // Its ranks have posted.
                 hop.peers[peer].is_ready |= index + 1 == hops;
@@ -161,7 +161,7 @@ impl Transfer {
     /// Returns whether it has done anything.
     pub fn advance(&mut self, outlets: &mut Outlets, buffer: &mut [u8]) -> io::Result<bool> {
         self.admit_pieces();
-        Ok(self.read_piece(outlets, buffer)? | self.end_parcels(outlets) | self.tell_peers(outlets))
+        Ok(self.read_piece(outlets, buffer)? | self.end_hop_messages(outlets) | self.tell_peers(outlets))
     }
 
     /// Lets those pieces be read whose targets are ready.
@@ -217,8 +217,8 @@ impl Transfer {
         Ok(true)
     }
 
-    /// Ends each parcel to which nothing more can be added, and which may leave.
-    fn end_parcels(&mut self, outlets: &mut Outlets) -> bool {
+    /// Ends each hop message to which nothing more can be added, and which may leave.
+    fn end_hop_messages(&mut self, outlets: &mut Outlets) -> bool {
         let (hops, mut has_moved) = (self.ways.hops.len(), false);
         let unread = digits_of(&self.pieces);
         while let index = self.hops_over
@@ -254,7 +254,7 @@ impl Transfer {
         has_moved
     }
 
-    /// In a large spread, tells the sources that have yet to end their parcels, and the targets whose word it lacks.
+    /// In a large spread, tells the sources that have yet to end their hop messages, and the targets whose word it lacks.
     fn tell_peers(&mut self, outlets: &mut Outlets) -> bool {
         let (admitted, mut has_told) = (digits_of(self.pieces.iter().filter(|piece| piece.is_admitted)), false);
         for index in (self.hops_over..self.ways.hops.len()).rev().filter(|_| self.is_large) {
@@ -267,7 +267,7 @@ impl Transfer {
                 let is_awaited = !peer.is_ready && !peer.is_sent;
                 #[cfg(test)]
                 let is_awaited = is_awaited && outlets.bug != Some(Bug::SilentSender);
-                // The word then shares a message with the first of the parcel, or is implied by its end.
+                // The word then shares a message with the first of the hop message, or is implied by its end.
                 let can_wait = index == 0
                     && peer.target_digit > 0
                     && peer.is_ready
@@ -298,7 +298,7 @@ impl Transfer {
     }
 
     /// A link that leads toward a rank which has not posted, if there is one. Readiness depends on later hops only, and
-    /// the end of a parcel on readiness and on earlier hops. So following such links never leads in a circle.
+    /// the end of a hop message on readiness and on earlier hops. So following such links never leads in a circle.
     pub fn awaited_link(&self) -> Option<usize> {
         let peers = || self.ways.hops.iter().flat_map(|hop| &hop.peers);
         let unready = peers().rfind(|peer| self.is_large && !peer.is_ready && !peer.is_sent);

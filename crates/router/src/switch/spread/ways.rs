@@ -1,7 +1,7 @@
 //! Where the bundles of a transfer go, and how much of them may be in the router at once.
 //!
 //! A router is *ready* for the last hop once its ranks have posted, since it can then deal out all that comes. It is ready
-//! for an earlier hop once all of its targets in the later ones are. Only a small parcel goes to a router that has not
+//! for an earlier hop once all of its targets in the later ones are. Only a small hop message goes to a router that has not
 //! said so. Whatever else leaves a rank's box therefore reaches its receiver's without waiting for any rank.
 //!
 //! So a relay may safely stop reading while its own links are behind. Each hop waits only for later ones.
@@ -13,7 +13,7 @@ use super::Bug;
 use super::bundle::Bundle;
 use super::hop::{Hop, Peer};
 use super::inbox::Inbox;
-use crate::limits::{Allowance, BURST_BYTES, PARCEL_PART_BYTES};
+use crate::limits::{Allowance, BURST_BYTES, HOP_MESSAGE_PART_BYTES};
 use crate::switch::Outlets;
 use crate::wire::malformed;
 
@@ -42,7 +42,7 @@ impl Ways {
             return Err(malformed());
         }
         self.open_bytes += peer.pack(bundle, outlets.placement.ranks());
-        if peer.is_ready && peer.bytes + PARCEL_PART_BYTES / 2 > BURST_BYTES {
+        if peer.is_ready && peer.bytes + HOP_MESSAGE_PART_BYTES / 2 > BURST_BYTES {
             self.flush(outlets, index, target);
         }
         Ok(())
@@ -83,7 +83,7 @@ impl Ways {
         targets.filter(|peer| is_such(peer)).fold(0, |digits, peer| digits | 1 << peer.target_digit)
     }
 
-    /// Whether this router can take parcels of any size in a hop.
+    /// Whether this router can take hop messages of any size in a hop.
     pub fn is_ready(&self, hop: usize) -> bool {
         self.hops.iter().skip(hop + 1).all(|later| later.peers.iter().all(|peer| peer.is_ready))
     }

@@ -20,7 +20,7 @@ pub struct RoundTrip {
 }
 
 /// One connection to one machine. Its thread ends when this is dropped.
-pub struct Probe {
+pub struct Pinger {
     pings: SyncSender<()>,
     findings: Arc<Mutex<Findings>>,
 }
@@ -31,15 +31,15 @@ struct Findings {
     sent_and_resent: [u32; 2],
 }
 
-impl Probe {
+impl Pinger {
     pub fn start(endpoint: Arc<Endpoint>, machine: u16, interface: u16, timeout: Duration) -> io::Result<Self> {
         let ((pings, due), findings) = (sync_channel(0), Arc::<Mutex<Findings>>::default());
-        let probe = Self { pings, findings: findings.clone() };
+        let pinger = Self { pings, findings: findings.clone() };
         let call = move |endpoint: &Endpoint, failures: usize| {
             let named = endpoint.directory.address(machine)?;
             endpoint.ask_for_doors(machine, named, failures, timeout).ok()?;
             let way = endpoint.fabric.ways(machine)?.pick(interface.into(), 0);
-            End::new(endpoint.call_over(way, (machine, named), Purpose::Probe, timeout).ok()?, timeout).ok()
+            End::new(endpoint.call_over(way, (machine, named), Purpose::Ping, timeout).ok()?, timeout).ok()
         };
         let work = move || {
             for mut end in due.iter().enumerate().filter_map(|(failures, ())| call(&endpoint, failures)) {
@@ -54,7 +54,7 @@ impl Probe {
                 }
             }
         };
-        mailbox::spawn("probe", work).map(|()| probe)
+        mailbox::spawn("probe", work).map(|()| pinger)
     }
 
     /// The other end. Its caller calls again if it has been idle for too long.
@@ -92,7 +92,7 @@ const UNTIMED: u64 = u64::MAX;
 /// The same if its ping was damaged. As in a handshake, it is the caller that reports that.
 const DAMAGED: u64 = u64::MAX - 1;
 
-/// One end of a probe's connection. Each message is a sealed number.
+/// One end of a pinger's connection. Each message is a sealed number.
 struct End {
     stream: TcpStream,
     sent: Chain,

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use super::data_file::{self, Extent, Streams};
 
-/// What a parcel's edits are to the store that takes them.
+/// What a shipment's edits are to the store that takes them.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Kind {
     Cut,
@@ -23,14 +23,14 @@ pub enum Kind {
 
 /// One rank's cut, with its appended bytes on this machine's disk.
 #[derive(Clone)]
-pub struct Parcel {
+pub struct Shipment {
     pub kind: Kind,
     pub rank: u32,
     pub cut: Cut,
     pub appended: Vec<Extent>,
 }
 
-impl Parcel {
+impl Shipment {
     pub(super) fn whole(rank: u32, streams: &Streams) -> Self {
         let edit = |(stream, extents): (&String, &Vec<Extent>)| Edit {
             stream: stream.clone(),
@@ -53,7 +53,7 @@ impl Parcel {
     }
 }
 
-/// For a parcel that was made at no safe point.
+/// For a shipment that was made at no safe point.
 pub fn without_point(edits: Vec<Edit>) -> Cut {
     Cut { safe_point: 0, round: 0, edits, awaited: false, obeyed: 0 }
 }

@@ -8,13 +8,13 @@ use hashferry_store::{Epoch, Inventory};
 
 use crate::net::{Copier, Endpoint};
 
-pub struct Loan {
+pub struct Lender {
     pub epoch: Epoch,
     inventory: Arc<Inventory>,
     copier: Arc<Copier>,
 }
 
-impl Loan {
+impl Lender {
     pub fn new(endpoint: Arc<Endpoint>, epoch: Epoch, inventory: Arc<Inventory>, beat: Duration) -> Self {
         // A copy that fails is reported by the member that waits for it.
         Self { epoch, inventory, copier: Copier::new(endpoint, epoch, beat, drop) }
@@ -30,7 +30,7 @@ impl Loan {
     }
 }
 
-impl Drop for Loan {
+impl Drop for Lender {
     fn drop(&mut self) {
         self.copier.cancel();
     }

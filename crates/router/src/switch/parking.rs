@@ -9,11 +9,11 @@ use std::io;
 use std::sync::{Arc, Weak};
 
 use super::Record;
-use crate::shared::{Loan, Receipt, Stretch};
+use crate::shared::{LentBytes, Receipt, Stretch};
 use crate::wire::{Head, Kind, Terms, take};
 
 #[derive(Default)]
-pub(super) struct Spare {
+pub(super) struct Parking {
     /// Those of the replay. Its frames will all be asked for before the rank uses the room again.
     terms: Terms,
     gifts: VecDeque<(Weak<Receipt>, Stretch)>,
@@ -21,7 +21,7 @@ pub(super) struct Spare {
     pub has_news: bool,
 }
 
-impl Spare {
+impl Parking {
     pub fn give(&mut self, terms: Terms, receipt: &Arc<Receipt>, room: &Stretch) {
         if std::mem::replace(&mut self.terms, terms) != terms {
             self.gifts.clear();
@@ -57,7 +57,7 @@ impl Spare {
             let room = &mut self.gifts[0].1;
             let part = take(&mut rest, room.len());
             room.write(0, part)?;
-            let loan = Loan { bytes: room.part(0..part.len()), receipt: None };
+            let loan = LentBytes { bytes: room.part(0..part.len()), receipt: None };
             pieces.push_back(Record::lent(head(part.len(), rest.is_empty()), loan));
             room.skip(part.len());
             if room.is_empty() {
