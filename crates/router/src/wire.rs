@@ -3,7 +3,7 @@
 use std::io;
 use std::ops::Range;
 
-use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
+use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, TryFromBytes};
 
 use crate::limits::{BATCHED_RECORD_BYTES, LONE_RECORD_BYTES, MARKS, MOST_RESERVED_BYTES, SHEAF_BYTES};
 
@@ -188,7 +188,8 @@ pub struct LentPost {
 }
 
 /// What a record is.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, TryFromBytes)]
+#[repr(u8)]
 pub enum Kind {
     /// From a rank: a whole frame for `to`. If `number` is 1, it does not wait to share packets with other ranks' frames.
     Frame = 1,
@@ -261,32 +262,7 @@ impl Head {
 
     /// `None` if the head is damaged.
     pub fn kind(&self) -> Option<Kind> {
-        use Kind::*;
-        [
-            Frame,
-            Want,
-            Piece,
-            LastPiece,
-            Spread,
-            Credit,
-            PartOfHopMessage,
-            EndOfHopMessage,
-            Gone,
-            Lend,
-            Give,
-            WantAt,
-            WantWithin,
-            Landed,
-            Sheaf,
-            WantSheaf,
-            Ready,
-            Post,
-            LendPost,
-            AskCredit,
-            Grant,
-        ]
-        .get(self.kind.wrapping_sub(1) as usize)
-        .copied()
+        Kind::try_read_from_bytes(&[u8::try_from(self.kind).ok()?]).ok()
     }
 
     /// Whether it belongs to a spread, and is for the router at the link's other end.

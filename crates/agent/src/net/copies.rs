@@ -9,8 +9,9 @@ use std::time::Duration;
 use hashferry_control::wire;
 use hashferry_store::{Epoch, Inventory, Rebuild, Shipment, Store};
 
+use super::endpoint::Endpoint;
 use super::flow::{Heartbeat, Inflow, Outflow, Timed};
-use super::handshake::{Endpoint, Purpose};
+use super::handshake::Purpose;
 use super::shipper::Shipper;
 use super::waits::locked;
 use crate::mailbox;

@@ -12,8 +12,9 @@ use hashferry_control::wire;
 use hashferry_protocol::{Config, Gossip, HostList, Ident, Phases, neighbours};
 use mio::{Interest, Registry, Token};
 
+use super::endpoint::{Endpoint, begin_to_connect};
 use super::failed_calls::FailedCalls;
-use super::handshake::{Endpoint, Greeting, Handshake, Purpose, begin_to_connect};
+use super::handshake::{Greeting, Handshake, Purpose};
 use super::link::{Link, Standing, Topic};
 use super::own_addresses::{address_facing, is_own};
 use super::pinger::RoundTrip;

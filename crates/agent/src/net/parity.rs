@@ -13,8 +13,9 @@ use std::time::{Duration, Instant};
 use hashferry_store::{Epoch, Exchange, is_disk_error};
 use socket2::SockRef;
 
+use super::endpoint::Endpoint;
 use super::flow::{Inflow, Outflow};
-use super::handshake::{Endpoint, Purpose};
+use super::handshake::Purpose;
 use super::waits::locked;
 use crate::bounds::PARITY_SOCKET_BYTES;
 use crate::mailbox;

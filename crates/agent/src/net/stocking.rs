@@ -11,8 +11,9 @@ use hashferry_control::wire;
 use hashferry_protocol::Wants;
 use hashferry_store::{Epoch, Pass, Store};
 
+use super::endpoint::Endpoint;
 use super::flow::{Inflow, Outflow};
-use super::handshake::{Endpoint, Purpose};
+use super::handshake::Purpose;
 use super::waits::locked;
 use crate::mailbox;
 

@@ -10,9 +10,10 @@ use std::time::Duration;
 
 use mio::net::TcpStream;
 
+use super::endpoint::{Endpoint, begin_to_connect};
 use super::fabric::Way;
 use super::failed_calls::FailedCalls;
-use super::handshake::{Endpoint, Handshake, Purpose, begin_to_connect};
+use super::handshake::{Handshake, Purpose};
 use crate::bounds::CONNECT_PATIENCE;
 
 /// The calls that are under way at once. They must fit among an agent's own descriptors.
