@@ -11,22 +11,37 @@ impl Leader {
     /// The first host, or while that is away, the first that has the same file. One that is `reading` may be silent for
     /// longer than the others.
     pub(super) fn choose_reader(&mut self, reading: Option<u16>, now: Duration) -> u16 {
-        let (config, membership, lull) = (&*self.config, &self.membership, self.config.lull());
-        if !config.has_reader {
+        if !self.config.has_reader {
             return 0;
         }
-        let own = membership.entries.get(&0).map(|entry| entry.report.points_file);
-        let remembered = || membership.entries.values().find_map(|entry| entry.report.experience.first_points_file);
-        let first = own.or(self.directive.experience.first_points_file).or_else(remembered);
-        self.directive.experience.first_points_file = first;
+        self.directive.experience.first_points_file = self.first_points_file();
+        let heard = self.membership.fresh(now, self.directive.patience(&self.config));
+        let kept = heard.map(|report| report.from.machine).filter(|machine| Some(*machine) == reading);
+        self.able_readers(now).chain(kept).min().or(reading).unwrap_or(0)
+    }
+
+    /// Whether the job has points to answer, and no host that could read them is heard.
+    pub(super) fn lacks_readers(&self, now: Duration) -> bool {
+        self.config.has_reader && self.able_readers(now).next().is_none()
+    }
+
+    fn able_readers(&self, now: Duration) -> impl Iterator<Item = u16> {
+        let heard = || self.membership.fresh(now, self.config.lull());
         // If the launch has never had its first host, the others must agree.
-        let mut files = membership.fresh(now, lull).map(|report| report.points_file);
-        let file = first.unwrap_or_else(|| files.next().filter(|one| files.all(|other| other == *one)).flatten());
-        let is_same = |other: Option<u64>| other.is_some() && (other == file || Mutation::ReadAnyFile.is_active());
-        let able = membership.fresh(now, lull).filter(|report| report.from.machine == 0 || is_same(report.points_file));
-        let patience = self.directive.patience(config);
-        let kept = membership.fresh(now, patience).filter(|report| Some(report.from.machine) == reading);
-        able.chain(kept).map(|report| report.from.machine).min().or(reading).unwrap_or(0)
+        let mut files = heard().map(|report| report.points_file);
+        let agreed = || files.next().filter(|one| files.all(|other| other == *one)).flatten();
+        let file = self.first_points_file().unwrap_or_else(agreed);
+        let is_same = move |other: Option<u64>| other.is_some() && (other == file || Mutation::ReadAnyFile.is_active());
+        let able = heard().filter(move |report| report.from.machine == 0 || is_same(report.points_file));
+        able.map(|report| report.from.machine)
+    }
+
+    /// The first host's file, if this launch has heard of it.
+    fn first_points_file(&self) -> Option<Option<u64>> {
+        let entries = &self.membership.entries;
+        let own = entries.get(&0).map(|entry| entry.report.points_file);
+        let remembered = || entries.values().find_map(|entry| entry.report.experience.first_points_file);
+        own.or(self.directive.experience.first_points_file).or_else(remembered)
     }
 
     /// An attempt has one reader, so that a launcher knows whether another has had the ranks since it did.

@@ -48,7 +48,8 @@ impl Leader {
     /// What these machines would build again from, if they lack ranks and may give the others up.
     pub(super) fn recap_to_rebuild(&self, here: &[&Report], now: Duration) -> Option<RecapFrom> {
         let config = &*self.config;
-        if !self.directive.lacks_ranks || here.is_empty() {
+        // With nobody to read the points, a new build could answer none.
+        if !self.directive.lacks_ranks || here.is_empty() || self.lacks_readers(now) {
             return None;
         }
         let means = self.means_of(&Vec::from_iter(here.iter().map(|report| report.from)));

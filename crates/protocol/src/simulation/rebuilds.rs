@@ -117,6 +117,31 @@ fn an_outage_is_no_time_waited_for_those_whose_links_come_back_last() {
     }
 }
 
+/// The first host reads a file of points, and the fifth has this one.
+fn reading_beside(other_file: u64) -> World {
+    running(6, |world| {
+        of_kind(Rebuild::Always)(world);
+        (world.config.has_reader, world.points_files) = (true, [(0, 7), (4, other_file)].into());
+    })
+}
+
+#[test]
+fn a_job_that_serves_waits_for_its_reader() {
+    let mut world = reading_beside(8);
+    [0, 3].into_iter().for_each(|machine| world.pause(machine, 5 * TIMEOUT));
+    world.wait(4 * TIMEOUT).unwrap();
+    assert!(!world.was_told(BUILDS_AGAIN));
+    assert!(world.verdict().unwrap().unwrap().resumed_from_round >= 8);
+}
+
+#[test]
+fn it_builds_again_if_another_host_can_read_the_points() {
+    let mut world = reading_beside(7);
+    [0, 3].into_iter().for_each(|machine| world.kill(machine));
+    world.wait_for_rebuild();
+    assert_eq!(world.verdict().unwrap().unwrap().resumed_from_round, 0);
+}
+
 #[test]
 fn it_waits_as_long_as_its_build_took_but_builds_rather_than_ends() {
     for (step_time, least_wait) in [(TIMEOUT, 3 * TIMEOUT), (2 * TIMEOUT, 5 * TIMEOUT)] {
