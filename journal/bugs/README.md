@@ -434,6 +434,7 @@ so the code and tests that they name may be gone.
 - [A resize counted what a folder remembers of its builds](B-a-resize-counted-earlier-builds.md)
 - [A sparse `zipf` job is predicted too high](B10-a-sparse-zipf-job-is-predicted-too-high.md)
 - [A refusal advised what cannot work](B10-a-refusal-advised-what-cannot-work.md)
+- [The budget that a refusal advised was refused too](B10-an-advised-budget-was-refused-too.md)
 - [`status` told of the wrong commit](B11-status-told-of-the-wrong-commit.md)
 - [`status` called a finished job interrupted](B11-status-called-a-finished-job-interrupted.md)
 - [A reset on the disk was blamed on the solver](B12-a-reset-on-the-disk-is-blamed-on-the-solver.md)

@@ -471,3 +471,16 @@ fn what_a_refused_request_has_left_is_no_need() {
     let _more = budget.reserve(1).unwrap();
     assert_eq!(admission.new_peak_bytes(), 1001);
 }
+
+/// The ranks of one C++ solver have differed by 716 KiB.
+#[test]
+fn a_larger_rank_accepts_the_budget_that_a_smaller_one_recommends() {
+    let declare = |limit_bytes, floor_bytes| {
+        let mut admission = Admission::new(4, &Budget::new(limit_bytes), None, None);
+        admission.floor.insist_on(floor_bytes);
+        admission.declare(&Sizes { keys: 1 << 20, bytes_per_key: 100, ..Sizes::default() })
+    };
+    let refusal = declare(16 << 20, 8 << 20).unwrap_err().to_string();
+    let advice = refusal.split_once("use --memory ").unwrap().1.split(',').next().unwrap();
+    declare(advice.parse().unwrap(), (8 << 20) + (716 << 10)).unwrap();
+}

@@ -34,7 +34,7 @@ pub const MOVED_BYTES: std::ops::RangeInclusive<u64> = 8 << 10..=512 << 10;
 
 /// How far one program's resident size differs between processes, whose libraries lie at other addresses. The budget
 /// that a refusal recommends has this much to spare, so that every rank of the next launch accepts it.
-pub const PROCESS_SPREAD_BYTES: u64 = 384 << 10;
+pub const PROCESS_SPREAD_BYTES: u64 = 768 << 10;
 
 /// A request, an answer or a result travels in parts of this size.
 pub const PART_BYTES: usize = 16 << 10;

@@ -207,9 +207,9 @@ fn outside_memory_and_declared_sizes_meet_the_same_budget() {
         let sizes = |keys| Sizes { keys, bytes_per_key: 100, traffic: Traffic::Open, ..Sizes::default() };
         world.declare(&sizes(1000))?;
         let refusal = world.declare(&sizes(1_000_000)).unwrap_err().to_string();
-        // The floor depends on the kernel. The advice keeps 384 KiB spare, since processes differ in size.
-        let enough = (1..).find(|&size| sizes(1_000_000).predict(size).peak_bytes() + (384 << 10) <= 16 << 20);
-        // Where the floor is the least, this makes it 8.
+        // The floor depends on the kernel. The advice keeps 768 KiB spare, since processes differ in size.
+        let enough = (1..).find(|&size| sizes(1_000_000).predict(size).peak_bytes() + (768 << 10) <= 16 << 20);
+        // Where the floor is the least, this makes it 8 or 9.
         assert!(sizes(1_000_000).predict(8).peak_bytes() - hashferry::Prediction::floor_bytes(8) < 25 << 19);
         let advice = format!("or {} processes", enough.unwrap());
         assert!(refusal.contains("keys and values") && refusal.contains(&advice), "{refusal}");

@@ -11,10 +11,10 @@ use super::{declaring, peak_bytes, published};
 use crate::platform::code_is_mapped_by_page;
 use crate::support::{Running, Scratch, folder_in_memory};
 
-/// The budget that a refusal recommends.
+/// The budget that a refusal recommends, with half of its margin. These ranks differ little in size.
 fn smallest_budget_bytes(scratch: &Scratch, command: impl Fn(&str) -> String) -> u64 {
     let refusal = scratch.run(&command("--memory 6MiB")).expect(3, &["use --memory "]).stderr;
-    refusal.split_once("use --memory ").unwrap().1.split(',').next().unwrap().parse().unwrap()
+    refusal.split_once("use --memory ").unwrap().1.split(',').next().unwrap().parse::<u64>().unwrap() - (384 << 10)
 }
 
 fn planned_bytes(scratch: &Scratch, job: &Value, options: &str) -> u64 {
