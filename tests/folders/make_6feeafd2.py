@@ -60,8 +60,8 @@ OWN: list[maker.Stopped] = [
 ]
 
 
-def compile_released(path: str, scratch: Path) -> Path:
-    source = subprocess.check_output(["git", "show", f"6feeafd2:{path}"], cwd=Path(__file__).parent)
+def compile_released(path: str, scratch: Path, commit: str = "6feeafd2") -> Path:
+    source = subprocess.check_output(["git", "show", f"{commit}:{path}"], cwd=Path(__file__).parent)
     program = scratch / Path(path).stem
     words = ["-std=c++20", "-O1", f"-I{maker.INCLUDE}", "-o", program, "-xc++", "-", "-xnone", maker.LIBRARY, "-lm"]
     subprocess.run(["c++", *words], input=source, check=True)

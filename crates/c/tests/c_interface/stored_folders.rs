@@ -46,7 +46,9 @@ fn are_close(left: &Value, right: &Value) -> bool {
 #[test]
 fn declared_state_tapes_and_a_propagator_go_on_from_stored_folders() {
     let program = compile_file("c++", "tests/programs/stored_parts.cpp");
-    ["752b25e", "94b79f1", "30f970d", "6feeafd2"].into_iter().for_each(|release| go_on_from(release, &program));
+    for release in ["752b25e", "94b79f1", "30f970d", "6feeafd2", "0.3.0"] {
+        go_on_from(release, &program);
+    }
 }
 
 fn go_on_from(release: &str, program: &Path) {
@@ -66,7 +68,7 @@ fn go_on_from(release: &str, program: &Path) {
 
         let mut upgrade = job(&format!("--dir {name} --accept-changes --json"));
         // A propagator has no steps.
-        if release != "6feeafd2" && !name.starts_with("cpp-propagator") {
+        if !["6feeafd2", "0.3.0"].contains(&release) && !name.starts_with("cpp-propagator") {
             let (status, log) = fail(&mut upgrade);
             assert!(status == 2 && log.contains("HASHFERRY_TRUST_PORT=1"), "{log}");
             upgrade.envs(TRUST_PORT);

@@ -1,5 +1,6 @@
 //! State folders that earlier releases made with the bundled solvers. See `tests/folders/README.md`.
 
+mod hosts;
 mod solvers;
 mod wrong_slopes;
 
@@ -18,6 +19,9 @@ const WITH_ERRORS: &str = "396046d6/bundled";
 /// The last release whose propagator kept a journal.
 const WITH_JOURNALS: &str = "6feeafd2";
 
+/// The first release with commit format 7.
+const WITH_PARITY: &str = "0.3.0";
+
 const COUNTS: [&str; 3] = ["terms", "pairs", "contributions"];
 
 /// What a release would have said of one answer or of several.
@@ -33,7 +37,7 @@ fn without_errors(answers: &Value) -> Value {
 /// Just the answers that were stored before today's rules must say so.
 #[track_caller]
 fn assert_marks(release: &str, result: &Value, kept: usize) {
-    let has_todays_rules = ["30f970d", WITH_ERRORS, WITH_JOURNALS].contains(&release);
+    let has_todays_rules = ["30f970d", WITH_ERRORS, WITH_JOURNALS, WITH_PARITY].contains(&release);
     let marked = if !has_todays_rules && result["pairs"].is_u64() { kept } else { 0 };
     for (number, answer) in result["evaluations"].as_array().unwrap().iter().enumerate() {
         assert_eq!(answer["earlier_rules"].as_bool(), (number < marked).then_some(true), "{result}");
@@ -223,6 +227,11 @@ fn folders_of_6feeafd2_resume_from_every_phase() {
     resume_each(WITH_JOURNALS, 21, is_wanted, matches_the_reference_and_the_release);
 }
 
+#[test]
+fn folders_of_commit_format_7_resume() {
+    resume_each(WITH_PARITY, 9, |name| !name.starts_with("operator"), matches_the_reference_and_the_release);
+}
+
 /// Their plans have no baseline, and their stored evaluations no growth.
 #[test]
 fn new_points_of_6feeafd2_get_the_growth_of_a_new_job() {
@@ -395,7 +404,7 @@ fn operator(scratch: &Scratch, folder: &str) -> BTreeMap<Vec<u8>, f64> {
 fn folders_of_a_job_with_an_operator_write_all_of_it() {
     let names = ["operator-propagating", "operator-finished"];
     let earlier = ["752b25e", "94b79f1", "30f970d"].into_iter().flat_map(|release| names.map(|name| (release, name)));
-    for (release, name) in earlier.chain([(WITH_JOURNALS, names[0])]) {
+    for (release, name) in earlier.chain([(WITH_JOURNALS, names[0]), (WITH_PARITY, names[0])]) {
         resume_each(
             release,
             1,
@@ -412,12 +421,13 @@ fn folders_of_a_job_with_an_operator_write_all_of_it() {
 
 #[test]
 fn folders_that_have_served_points_or_grown_answer_the_same_lines_again() {
-    let folders: [(_, &[_]); 5] = [
+    let folders: [(_, &[_]); 6] = [
         ("752b25e", &["served", "grown"]),
         ("94b79f1", &["served", "rebuilt", "grown", "grown-machines"]),
         ("30f970d", &["served", "rebuilt", "grown"]),
         (WITH_ERRORS, &["served", "rebuilt", "grown"]),
         (WITH_JOURNALS, &["served", "rebuilt", "grown", "grown-machines"]),
+        (WITH_PARITY, &["served", "rebuilt", "grown"]),
     ];
     for (release, name) in
         folders.into_iter().flat_map(|(release, names)| names.iter().map(move |name| (release, *name)))

@@ -1,6 +1,7 @@
 //! A drawn solver that hands its pairs to a pairing, at safe points of its own. Its argument is the seed.
 //!
 //! With `KILL_AFTER` in the environment, the last rank dies before that safe point of the attempt.
+//! It made `tests/folders/0.3.0/solver-rust-pairing-*`, so change nothing that it draws or saves.
 
 #[path = "../../../hashferry/tests/library/drawn_pairs.rs"]
 #[expect(dead_code, reason = "the library's tests hold the solver against its reference")]
