@@ -1,4 +1,4 @@
-"""On a small disk a build is not saved, and a crash after 14 s loses all of it.
+"""On a small disk a build is not saved, and a crash loses all of it.
 
 The disk has 100 MiB free. The control's has 2 GiB.
 """
@@ -14,20 +14,21 @@ def check(case):
     draw = random.Random(1)
     gates = [
         {"pauli": " ".join(draw.choice("XYZ") + str(qubit) for qubit in draw.sample(range(4), 2)), "angle": 0.3}
-        for _ in range(1_500_000)
+        for _ in range(2_500_000)
     ]
     case.write(
         "job.json", {"kind": "pauli", "qubits": 4, "observable": [{"pauli": "Z0", "coefficient": 1}], "gates": gates}
     )
     folder = case.disk("disk", (2048 if case.is_control else 100) * harness.MIB) + "/state"
     launch = case.start("solve", "job.json", "-n", 2, "--dir", folder)
-    launch.wait_for("started")
-    time.sleep(14)
+    # The log first says that the count is saved, and then that it has been, or that there is no room to save it.
+    launch.wait_for("save", times=2)
+    time.sleep(1)
     if launch.status is not None or "committed round" in launch.log:
         raise harness.CannotSetUp("the build was over too soon")
     launch.kill()
     status = json.loads(case.run("status", "--dir", folder, "--json").output)
-    print("expected: after 14 s of building, some of it is saved")
+    print("expected: once the first save is due, some of the build is saved")
     print(
         f"got: round {status['round']} was reached and round {status['committed_round']} saved, "
         f"in {harness.size(status['disk_bytes'])}\n{launch.tail()}"

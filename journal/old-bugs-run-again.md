@@ -1,0 +1,95 @@
+# Old bugs, run again
+
+Models that wrote none of the code found the bugs of `94b79f1` and of `396046d6`, and wrote a script for each: 217 and 186 of them. Those scripts are not in this repository. Each fix has a test of its own here.
+Since `6feeafd2`, much of the code was rewritten, and nobody had run the scripts. Had a bug come back while its test passed, or was gone?
+
+One had, and its test had been deleted with its fix.
+
+## The run
+
+A model that wrote none of the code ran all 403 once, unchanged, on a release build of `945eb5a1`. The C library was a debug build. The host had 32 cores, at a load average of 36 to 296.
+It had all that the scripts ask for: Slurm, Open MPI, XFS, FUSE, Rust 1.89, and builds of four earlier releases.
+
+| scripts for the bugs of | passed | did not |
+| --- | --: | --: |
+| `94b79f1` | 194 | 23 |
+| `396046d6` | 175 | 11 |
+
+Each of the 34 was then run on `6feeafd2`, where 14 passed. None failed for load, or for a missing tool.
+
+| why it did not pass | scripts | passed on `6feeafd2` | outcome |
+| --- | --: | --- | --- |
+| the bug had come back | 1 | yes | [fixed](bugs/L15-a-job-built-again-without-its-reader.md#it-came-back) |
+| it met another bug | 1 | yes | [fixed](bugs/B10-an-advised-budget-was-refused-too.md) |
+| it uses an interface that has changed | 18 | 10 of them | passes once ported |
+| its trigger no longer reaches the bug | 6 | 2 of them | passes with another trigger |
+| it asks for what is not promised | 4 | no | passes once it asks for what is |
+| the bug is open | 4 | no | |
+
+## Ported
+
+Each port changed only what the [changelog](../CHANGELOG.md) asks of any user.
+
+| scripts | the port |
+| --- | --- |
+| four on networks: one interface of two is down, a wrong MTU, a short cut, and a cut while other ranks go on | `hf_name_type` before a step with a result |
+| a C++ struct that comes back as another type; a result in misaligned room | `HF_MEMBERS` |
+| three inside MPI: an exception, an argument after `chdir`, and SIGTERM | `hashferry watch` |
+| a first host that is lost as it prints the result | `--dir`, without which several hosts are now refused |
+| two tapes that never free their layers; bad arguments for a tape in C, and in Python | today's calls for tapes and steps |
+| a replay whose first half waits; the resize of wide columns, and of equal sets; a long step that loses over 10 s; a waiver that understates the loss | steps as functions, and `Variable.shared` or `own` |
+
+The last eight have needed that since before `6feeafd2`.
+
+## Another trigger
+
+| bug | why the script missed it | what reached it |
+| --- | --- | --- |
+| a failed `retain` was committed | layers now go to the disk, so the call succeeds | a folder in memory, where they cannot |
+| `declare` admitted a deep job that ran out | for the same reason, 8 MiB is no longer refused | 5 MiB. The job finishes in the 5.7 MiB that it is advised |
+| `status` took a count for a commit | the job now fits its 24 MiB | 12 MiB |
+| outgrowing the budget in a take-over gave 75 | the same | 14 MiB |
+| a full disk stayed full of garbage | cuts no longer pile up | a killed job's data file, extended until the disk was full |
+| a loss named the wrong hosts | copies now lie apart, so that pair is no loss | the pair that now holds both copies |
+
+## Not promised
+
+| the script asks that | but | so it passes if |
+| --- | --- | --- |
+| two of three hosts go on after `chmod`, and after a power cut under `lazytime` (two scripts) | a launch [needs one host more](bugs/L6-a-disk-that-goes-back-votes.md), since a disk can go back unseen | four of five come |
+| a slope with scales of 10^9 is within 1e-10 | [the tolerance](../docs/jobs.md#tolerances) grows with the scales | it uses that tolerance |
+| a labelled delay gets Aer's error | it gives Aer a copy of the circuit, which [has lost the label](bugs/W18-a-noise-factor-and-joined-gates-meant-something-else.md) | Aer gets the same operations |
+
+## Open
+
+| bug | today, and on `6feeafd2` |
+| --- | --- |
+| [A job that is hit often crawls](bugs/H7-a-job-that-was-hit-often-crawled.md) | 21 kills for one evaluation on both, where the script allows 20 |
+| [A fault turns a refusal into acceptance](bugs/B2-a-verdict-comes-late-or-depends-on-a-fault.md) | shows on both |
+| [A build is not saved on a small disk](bugs/B6-a-build-is-not-saved-on-a-small-disk.md) | On both, the job said that it could not save, and filled the disk before the script's 14 s were over. Our own script for it missed it likewise, and now waits for the first save to be due |
+| [A parameter whose cosine is 0 lacks its slope](bugs/W16-what-a-build-does-not-see.md) | shows on both. It follows from the definition of a job, and the answer's error covers it |
+
+The first three are among the [known bugs](../tests/known_bugs/README.md).
+
+## What a pass is worth
+
+Many scripts take a refusal for a pass, so a new refusal could hide a bug. The output of all that passed was searched for the refusals that are new since `6feeafd2`.
+One script rests on such a refusal, and rightly: default folders under `mpirun` could not be resumed, and several hosts now need `--dir`. A script that prints no log would escape that search, and the scripts' controls were not run.
+
+The entries in [bugs/](bugs/README.md) name 28 tests that `6feeafd2` had and that are gone or renamed. By their commits, the others went with a mechanism that was replaced. Only the one above was followed up.
+That list would have found the bug without any script. **When a change deletes a test that an entry names, ask whether the bug can still happen.**
+
+## Stalls
+
+Eight more scripts show [how one sick host stalled `6feeafd2`](sick-hosts.md). All eight pass on a debug build with the two fixes above. These are single runs on five hosts, at a load average of 320 to 760.
+
+| fault | `6feeafd2`, by the finder | now |
+| --- | --- | --- |
+| one link is broken | no answer for two timeouts | 5.6 s, under a timeout of 10 s |
+| a host flaps | 7 answers in 703 s | 149 in 20 s, with a gap of 4 s |
+| a host stutters | not named in 120 s | left out within 25 s |
+| a disk hangs, and a rank dies | no answer for over 300 s | 15.4 s |
+| a cut of 14 s heals | 14 s more | 0.3 s more |
+| a host returns over a slow link | no answer for 43 s | 0.9 s |
+| a disk was full, and a launcher restarts | status 75 | the job goes on |
+| the first host's disk hangs | the answers end after 5 minutes | they go on |
