@@ -159,9 +159,10 @@ fn deferred_contributions_survive_kills_in_every_phase() {
     // The last few waves of a pass only mend the others, so each kill comes well inside one.
     for passes_left in 1..=3 {
         let first = end - passes_left * waves + 1;
+        let phase = first..first + waves - 8;
         let mut run = scratch.start_on_leash("solve large.json -n 2 --json --commit-every 12");
-        run.hold_after_commit(first).signal(Signal::KILL);
+        run.hold_within(&phase).signal(Signal::KILL);
         let result = run.finish().expect(0, &["restart 1: rank 1 on "]).json();
-        assert_resumed_within(&result, &(first..first + waves - 8), &bits);
+        assert_resumed_within(&result, &phase, &bits);
     }
 }
