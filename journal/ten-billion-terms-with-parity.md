@@ -10,3 +10,8 @@ On one host, all machines share a disk, a page cache and a loopback, so a rebuil
 2. What do a lost rack, a host soon after, and a host while serving cost? Four spares stand in, so it takes 20 machines.
 
 The victims and the moments are drawn before each run.
+
+## Why is parity slow?
+
+The calm run's first parity came after 392 s, and not after 120. It went at 20 to 30 MB/s. Is that for the small socket buffers, or because its threads get a seventeenth of the core? And did the first try fail?
+Loopback has no delay, so it cannot say. One set of eight machines can, with both changed between two orders of one build.
