@@ -67,8 +67,12 @@ pub fn open_files_needed(ranks: u32) -> u64 {
     4 * u64::from(ranks) + 256
 }
 
-/// What each link for parity may hold in the kernel, each way. A machine has seven, which together fill any network.
-pub const PARITY_SOCKET_BYTES: usize = 256 << 10;
+/// What each link for parity may have in flight. The machines of a set go row by row together, so this is how far one may run
+/// ahead while another has no core.
+pub const PARITY_SOCKET_BYTES: usize = 1 << 20;
+
+/// How much nicer than their agent ranks become, once they must share their cores with parity. It then has the weight of nine.
+pub const NICENESS_FOR_PARITY: i32 = 10;
 
 /// A build makes commits only while they take one part in so many of the disk. The last stays until the build ends.
 pub const COMMITTED_BUILD_PARTS: u64 = 16;

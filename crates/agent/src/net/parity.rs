@@ -114,8 +114,8 @@ impl Shared {
             let stream = links.open.get(&(number, *machine)).ok_or_else(is_over)?.clone();
             stream.set_read_timeout(Some(self.timeout))?;
             stream.set_write_timeout(Some(self.timeout))?;
-            SockRef::from(&*stream).set_send_buffer_size(PARITY_SOCKET_BYTES)?;
-            SockRef::from(&*stream).set_recv_buffer_size(PARITY_SOCKET_BYTES).map(|()| stream)
+            // A receive buffer of a fixed size drops large packets, and the link can then stall for good.
+            SockRef::from(&*stream).set_send_buffer_size(PARITY_SOCKET_BYTES).map(|()| stream)
         };
         machines.iter().map(|machine| (*machine != me).then(|| link(machine)).transpose()).collect()
     }

@@ -267,6 +267,11 @@ impl Crew {
         joined.map(|(pid, _)| crate::system::private_bytes(pid.load(Relaxed))).sum()
     }
 
+    /// Lets the agent's threads go before the ranks, for the rest of the attempt.
+    pub fn give_way(&self, niceness: i32) {
+        self.shared.pids.iter().for_each(|pid| system::make_nicer(pid.load(Relaxed), niceness));
+    }
+
     pub fn deposit_time(&self) -> Duration {
         self.shared.board.deposit_time()
     }
