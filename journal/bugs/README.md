@@ -374,6 +374,7 @@ so the code and tests that they name may be gone.
 
 ## Broken bounds and promises
 
+- [A hole took a file's witness](a-hole-took-a-files-witness.md)
 - [A refusal left its last commit untold](a-refusal-left-its-last-commit-untold.md)
 - [The Estimator was no drop-in, and some sound inputs were refused](the-estimator-was-no-drop-in.md)
 - [Three wrong assumptions about Slurm](N-three-assumptions-about-slurm.md)

@@ -42,7 +42,7 @@ impl Use {
         self.ranges.sort_unstable_by_key(|range| range.start);
         let (mut gaps, mut reached) = (Vec::new(), LABEL_BYTES);
         for range in self.ranges {
-            gaps.extend((range.start >= reached + least_bytes).then_some(reached..range.start));
+            gaps.extend((range.start >= reached.saturating_add(least_bytes)).then_some(reached..range.start));
             reached = reached.max(range.end);
         }
         gaps
@@ -110,16 +110,20 @@ impl Store {
         // A file's time of change tells when the commit in it was made, until this attempt has one of its own.
         let has_saved = self.has_saved();
         let may_change = |data_file: &&Arc<DataFile>| has_saved || data_file.id.epoch == self.epoch.counter;
-        let least_bytes: BTreeMap<_, _> = (self.data_files().iter().filter(may_change))
-            .filter_map(|data_file| Some((data_file.id, data_file.least_hole_bytes()?)))
+        let limits: BTreeMap<_, _> = (self.data_files().iter().filter(may_change))
+            .filter_map(|it| Some((it.id, (it.least_hole_bytes()?, it.file.witness_offset()))))
             .collect();
         let (state, mut dead) = (self.state(), DeadRanges::default());
         for (id, mut used) in state.uses() {
-            let Some((data_file, &least_bytes)) = state.data_files.get(&id).zip(least_bytes.get(&id)) else { continue };
+            let Some((data_file, &(least_bytes, witness))) = state.data_files.get(&id).zip(limits.get(&id)) else {
+                continue;
+            };
             // Whoever reads or fills a block holds its file. While the state is locked, nobody else can get hold of one.
             let plots = data_file.plots();
             let is_busy = Arc::strong_count(data_file) != used.references + plots.len();
             used.ranges.extend(plots.iter().chain(data_file.vacated().iter()).cloned());
+            // A block that was set aside and never filled can lie over the witness.
+            used.ranges.extend(witness.filter(|offset| *offset < data_file.bytes()).map(|offset| offset..u64::MAX));
             let gaps = used.gaps(data_file.bytes(), least_bytes);
             let bytes = total_bytes(&gaps).saturating_sub(total_bytes(&data_file.holes()));
             if is_busy && !Mutation::FreeBusyFiles.is_active() {

@@ -45,6 +45,11 @@ impl NamedFile {
         if *witness >= Some(end) { Ok(()) } else { self.lengthen(&[1], end + end / GUARD_PARTS, &mut witness) }
     }
 
+    /// Where the witness lies, which no hole may cover. It only moves on, and nothing has been written beyond it.
+    pub(super) fn witness_offset(&self) -> Option<u64> {
+        *self.shrinkage.witness()
+    }
+
     /// A cut before the write leaves a 0 for the witness. One after it leaves the file too short.
     fn lengthen(&self, bytes: &[u8], offset: u64, witness: &mut Option<u64>) -> io::Result<()> {
         self.write_at(bytes, offset)?;

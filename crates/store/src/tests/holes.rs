@@ -126,3 +126,19 @@ fn a_backup_by_hard_links_keeps_its_bytes() {
     attempt.save(&[("record", MIB)]);
     assert_eq!(Inventory::survey(&copy, save).parts.len(), RANKS as usize);
 }
+
+#[test]
+fn a_block_that_was_begun_and_never_filled_does_not_take_the_guard_with_it() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut attempt = committed_attempt(&folder_in(dir.path()));
+    attempt.deposit("record", 0, 8 * MIB);
+    attempt.save(&[("record", 8 * MIB)]);
+    let data_file = attempt.store.locate(0, false, "record", 0..1).unwrap()[0].data_file.clone();
+    data_file.reserve(4 * MIB as u32, 1);
+    let file = Arc::downgrade(&data_file);
+    drop(data_file);
+    attempt.store.free(attempt.store.dead_ranges());
+    let data_file = file.upgrade().unwrap();
+    data_file.write_at(&[7], data_file.reserve(1, 1)).unwrap();
+    assert!(!data_file.file.is_lost());
+}
