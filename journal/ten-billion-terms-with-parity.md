@@ -15,3 +15,8 @@ The victims and the moments are drawn before each run.
 
 The calm run's first parity came after 392 s, and not after 120. It went at 20 to 30 MB/s. Is that for the small socket buffers, or because its threads get a seventeenth of the core? And did the first try fail?
 Loopback has no delay, so it cannot say. One set of eight machines can, with both changed between two orders of one build.
+
+## The real run's question
+
+The rehearsal has shown why a loss can cost over three minutes. Does that stay so with nine times the terms on 128 machines, where each round waits for the slowest and parity has 16 sets? Do the disk and the agent stay as small?
+Only the full size can say. It takes 18 spares, for a rack of 16 and two hosts. Drawn beforehand: the fourth rack at 23% of an expected 2,400 s, host 112 at 121 s after the job has resumed, and host 102 while serving.
