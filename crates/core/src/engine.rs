@@ -21,7 +21,7 @@
 use std::ops::Range;
 
 pub use hashferry_control::{Step, Task};
-pub use hashferry_rounds::versioned_elements;
+pub use hashferry_rounds::{interleaved, versioned_elements};
 pub use hashferry_router::wire::{number_bytes, put_number, take_number};
 
 pub use crate::admission::Admission;

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 /// From the bottom up. The modules of one layer may use each other.
 const LAYERS: [&[&str]; 12] = [
-    &["bounds", "error", "hops", "limits", "owner", "printing", "signals", "vector"],
+    &["bounds", "error", "hops", "interleaved", "limits", "owner", "printing", "signals", "vector"],
     &["memory"],
     &["table"],
     &["link"],

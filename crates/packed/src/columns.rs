@@ -1,32 +1,17 @@
 //! Lists of numbers, each packed at the width of its largest.
-//!
-//! Every eighth number goes into one lane of 32-bit words. So eight numbers are always at the same place in their
-//! words, and plain vector shifts unpack them.
 
+use hashferry_core::engine::interleaved::{MOST_OCTETS, OCTET, Octet, Words, pack, unpack};
 use hashferry_core::{Buffer, Result};
 use multiversion::multiversion;
-use zerocopy::{IntoBytes, transmute};
+use zerocopy::IntoBytes;
 
-use super::bits::{low_bits, width_of};
+use super::bits::width_of;
 
-const LANES: usize = 8;
-type Row = [u32; LANES];
-type Words = [u8; size_of::<Row>()];
-
-/// A *round* of so many rows fills whole words, at any width.
-const ROUND_ROWS: usize = 32;
-const ROUND: usize = LANES * ROUND_ROWS;
+/// A *round* of so many numbers fills whole words, at any width.
+const ROUND: usize = OCTET * MOST_OCTETS;
 
 fn word_count(len: usize, width: u32) -> usize {
-    (len.div_ceil(LANES) * width as usize).div_ceil(32)
-}
-
-#[inline(always)]
-fn join(mut low: Row, high: Row, combine: impl Fn(u32, u32) -> u32) -> Row {
-    for lane in 0..LANES {
-        low[lane] = combine(low[lane], high[lane]);
-    }
-    low
+    (len.div_ceil(OCTET) * width as usize).div_ceil(32)
 }
 
 /// In place of a column's width. A byte for each round follows, with its own.
@@ -58,17 +43,12 @@ fn append_with(bytes: &mut Buffer<u8>, numbers: &[u32], width: u8) -> Result<()>
             bytes[place] = width_of_all(numbers);
         }
         let width @ 1.. = (if is_by_rounds { bytes[place] } else { width }) else { continue };
-        let mut round = [[0; LANES]; ROUND_ROWS + 1];
-        let ((rows, rest), mut last) = (numbers.as_chunks::<LANES>(), [0; LANES]);
-        let mut add = |bit: usize, row: Row| {
-            let (word, shift) = (bit / 32 % ROUND_ROWS, bit % 32);
-            round[word] = join(round[word], row, |held, number| held | number << shift);
-            round[word + 1] = join(row, row, |_, number| number >> 1 >> (31 - shift));
-        };
-        rows.iter().enumerate().for_each(|(number, &row)| add(number * width as usize, row));
+        let mut round = [[0; OCTET]; MOST_OCTETS + 1];
+        let ((octets, rest), mut last) = (numbers.as_chunks::<OCTET>(), [0; OCTET]);
+        octets.iter().enumerate().for_each(|(number, &octet)| pack(&mut round, width.into(), number, octet));
         if !rest.is_empty() {
             last[..rest.len()].copy_from_slice(rest);
-            add(rows.len() * width as usize, last);
+            pack(&mut round, width.into(), octets.len(), last);
         }
         bytes.extend_from_slice(round[..word_count(numbers.len(), width.into())].as_bytes())?;
     }
@@ -121,7 +101,7 @@ impl<'a> Column<'a> {
     /// Makes a buffer large enough to unpack into.
     #[inline(always)]
     pub fn make_room(self, numbers: &mut Buffer<u32>) -> Result<()> {
-        numbers.set_len(self.len.next_multiple_of(LANES))
+        numbers.set_len(self.len.next_multiple_of(OCTET))
     }
 
     /// Replaces what `numbers` holds with the column's.
@@ -135,49 +115,42 @@ impl<'a> Column<'a> {
 }
 
 #[multiversion(targets("x86_64+avx2"))]
-fn unpack_all<'a>(column: Column<'a>, rows: &mut [Row]) {
+fn unpack_all<'a>(column: Column<'a>, octets: &mut [Octet]) {
     let (mut words, one_width) = (column.words, [column.width as u8]);
-    let (widths, rows_each) =
-        if column.widths.is_empty() { (&one_width[..], usize::MAX) } else { (column.widths, ROUND_ROWS) };
-    for (rows, &width) in rows.chunks_mut(rows_each).zip(widths) {
-        unpack_rows(words, width.into(), rows);
+    let (widths, octets_each) =
+        if column.widths.is_empty() { (&one_width[..], usize::MAX) } else { (column.widths, MOST_OCTETS) };
+    for (octets, &width) in octets.chunks_mut(octets_each).zip(widths) {
+        unpack_octets(words, width.into(), octets);
         words = words.get(width.into()..).unwrap_or_default();
     }
 }
 
 #[inline(always)]
-fn unpack_rows(words: &[Words], width: usize, rows: &mut [Row]) {
-    let rounds = rows.as_chunks_mut().0;
+fn unpack_octets(words: &[Words], width: usize, octets: &mut [Octet]) {
+    let rounds = octets.as_chunks_mut().0;
     macro_rules! by_width {
         ($($width:literal)+) => {
             match width {
-                0 => return rows.fill([0; LANES]),
+                0 => return octets.fill([0; OCTET]),
                 $($width => unpack_rounds::<$width>(words, rounds),)+
                 _ => 0,
             }
         };
     }
     let done = by_width!(1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16 17 18 19 20);
-    rows[done..].iter_mut().zip(done..).for_each(|(row, number)| *row = unpack_row(words, width, number));
+    octets[done..].iter_mut().zip(done..).for_each(|(octet, number)| *octet = unpack(words, width, number));
 }
 
-/// With all shifts known, a row takes a quarter of the instructions. Returns how many rows it has set.
+/// With all shifts known, an octet takes a quarter of the instructions. Returns how many octets it has set.
 #[inline(always)]
-fn unpack_rounds<const WIDTH: usize>(words: &[Words], rounds: &mut [[Row; ROUND_ROWS]]) -> usize {
-    for (words, rows) in words.as_chunks::<WIDTH>().0.iter().zip(&mut *rounds) {
-        macro_rules! each_row {
-            ($($row:literal)+) => {$(rows[$row] = unpack_row(words, WIDTH, $row);)+};
+fn unpack_rounds<const WIDTH: usize>(words: &[Words], rounds: &mut [[Octet; MOST_OCTETS]]) -> usize {
+    for (words, octets) in words.as_chunks::<WIDTH>().0.iter().zip(&mut *rounds) {
+        macro_rules! each_octet {
+            ($($octet:literal)+) => {$(octets[$octet] = unpack(words, WIDTH, $octet);)+};
         }
-        each_row!(0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16 17 18 19 20 21 22 23 24 25 26 27 28 29 30 31);
+        each_octet!(0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16 17 18 19 20 21 22 23 24 25 26 27 28 29 30 31);
     }
-    rounds.len() * ROUND_ROWS
-}
-
-#[inline(always)]
-fn unpack_row(words: &[Words], width: usize, row: usize) -> Row {
-    let (word, shift, mask) = (row * width / 32, row * width % 32, low_bits(width as u32) as u32);
-    let (low, high) = (words[word], words[word + usize::from(shift + width > 32)]);
-    join(transmute!(low), transmute!(high), |low, high| (low >> shift | high << 1 << (31 - shift)) & mask)
+    rounds.len() * MOST_OCTETS
 }
 
 #[cfg(test)]
@@ -188,6 +161,7 @@ mod tests {
     use proptest::test_runner::RngSeed;
 
     use super::*;
+    use crate::bits::low_bits;
 
     proptest! {
         #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..Default::default() })]

@@ -4,6 +4,7 @@
 
 pub mod error;
 pub mod hops;
+pub mod interleaved;
 pub mod layer;
 pub mod limits;
 pub mod link;

@@ -1,20 +1,17 @@
 //! Up to a block of numbers, packed to the bits that they need.
 //!
 //! A block stores its least value, and each value's excess over that. It may first subtract each value's position,
-//! which makes a run of consecutive slots free. A full block is laid out in eight interleaved lanes, so that it
-//! packs and unpacks with vector shifts. A block that is a few such runs, or runs of one value, stores only where
-//! each starts and what it counts from.
+//! which makes a run of consecutive slots free. A full block is [interleaved](crate::interleaved).
+//! A block that is a few such runs, or runs of one value, stores only where each starts and what it counts from.
 
 use multiversion::multiversion;
-use wide::u32x8;
-use zerocopy::IntoBytes;
+use zerocopy::{FromZeros, IntoBytes};
 
 use super::bits::{BitReader, BitWriter, width_of};
 use crate::Result;
+use crate::interleaved::{Packing, Words, pack, unpack};
 use crate::limits::BLOCK;
 
-const LANES: usize = 8;
-type Row = [u32; LANES];
 pub(super) type Block = [u32; BLOCK];
 
 /// In place of a width, for a block that is stored as runs. Its base is then their number.
@@ -58,15 +55,12 @@ impl Shape {
         self.base.wrapping_add(self.step * position as u32)
     }
 
-    /// For each row of a full block: the word and the bit at which it starts, and what its values count from.
     #[inline(always)]
-    fn rows(self) -> impl Iterator<Item = (usize, u32, u32x8)> {
-        let (first, stride) =
-            (u32x8::from(std::array::from_fn(|lane| self.origin(lane))), u32x8::splat(self.step * LANES as u32));
-        (0..).scan(first - stride, move |origins, row: u32| {
-            *origins += stride;
-            Some(((row * self.width / 32) as usize, row * self.width % 32, *origins))
-        })
+    fn apply_origins(self, block: &mut Block, apply: impl Fn(u32, u32) -> u32) {
+        let mut origin = self.base;
+        for value in block {
+            (*value, origin) = (apply(*value, origin), origin.wrapping_add(self.step));
+        }
     }
 }
 
@@ -170,7 +164,7 @@ fn run_count(shape: Shape) -> usize {
 fn read_plain(from: &mut BitReader<'_>, shape: Shape, values: &mut [u32]) {
     match <&mut Block>::try_from(&mut *values) {
         _ if shape.width == 0 => fill_origins(shape, values),
-        Ok(block) => separate(from.aligned(size_of::<Row>() * shape.width as usize), shape, block),
+        Ok(block) => separate(from.aligned(size_of::<Words>() * shape.width as usize), shape, block),
         Err(_) => {
             fill_origins(shape, values);
             from.add_fields(shape.width, values);
@@ -195,29 +189,25 @@ pub(super) fn skip_block(from: &mut BitReader<'_>, count: usize) {
             from.position += width * run_count(shape);
         }
     } else if count == BLOCK && width > 0 {
-        from.aligned(size_of::<Row>() * width);
+        from.aligned(size_of::<Words>() * width);
     } else {
         from.position += count * width;
     }
 }
 
-fn interleave(block: &Block, shape: Shape) -> [Row; 32] {
-    let mut words = [[0; LANES]; 32];
-    let mut pending = u32x8::ZERO;
-    for (values, (word, shift, origins)) in block.as_chunks::<LANES>().0.iter().zip(shape.rows()) {
-        let values = u32x8::from(*values) - origins;
-        pending |= values << shift;
-        words[word] = pending.into();
-        if shift + shape.width >= 32 {
-            pending = values >> 1u32 >> (31 - shift);
-        }
+#[multiversion(targets("x86_64+avx2"))]
+fn interleave(block: &Block, shape: Shape) -> Packing {
+    let (mut excess, mut words) = (*block, Packing::new_zeroed());
+    shape.apply_origins(&mut excess, u32::wrapping_sub);
+    for (number, &octet) in excess.as_chunks().0.iter().enumerate() {
+        pack(&mut words, shape.width as usize, number, octet);
     }
     words
 }
 
 #[inline]
 fn separate(bytes: &[u8], shape: Shape, block: &mut Block) {
-    let words = bytes.as_chunks::<{ size_of::<Row>() }>().0;
+    let words = bytes.as_chunks().0;
     #[cfg(target_arch = "x86_64")]
     if super::avx2::separate(words, shape, block) {
         return;
@@ -225,16 +215,15 @@ fn separate(bytes: &[u8], shape: Shape, block: &mut Block) {
     separate_portably(words, shape, block);
 }
 
-fn separate_portably(words: &[[u8; size_of::<Row>()]], shape: Shape, block: &mut Block) {
-    let Some(last) = words.len().checked_sub(1) else { return };
-    let load = |word: usize| {
-        let row: Row = zerocopy::transmute!(words[word.min(last)]);
-        u32x8::from(row)
-    };
-    let mask = u32x8::splat(u32::MAX >> (32 - shape.width));
-    for (values, (word, shift, origins)) in block.as_chunks_mut::<LANES>().0.iter_mut().zip(shape.rows()) {
-        *values = (origins + ((load(word) >> shift | load(word + 1) << 1u32 << (31 - shift)) & mask)).into();
+fn separate_portably(words: &[Words], shape: Shape, block: &mut Block) {
+    // The reader has overrun.
+    if words.is_empty() {
+        return;
     }
+    for (number, octet) in block.as_chunks_mut().0.iter_mut().enumerate() {
+        *octet = unpack(words, shape.width as usize, number);
+    }
+    shape.apply_origins(block, u32::wrapping_add);
 }
 
 #[cfg(test)]
