@@ -113,6 +113,10 @@ pytest on six workers; and the Python linters. The tests also waited for the lin
 - **Under 16 cores** `test.sh` runs its four parts in turn.
 - A failed test no longer ends `test.sh`, so one run shows all failures. With stand-ins for the tools, a failure of each of 13 steps failed `.ci/run`.
 
+Its first run shared the cores with other work, at a load of up to 900, and took 1,550 s. The end-to-end tests took 411 s in place of 182, so that is no measure of an idle machine.
+The build ended after 299 s and the wheel after 415. pytest took 294 s, beside 380 s of unit tests. One test failed, whose ranks had outrun their commits on the busy disk. It now holds them within the pass.
+The tests could also start before the wheel has ended. I left that, since its compiler would then run beside the tests with deadlines.
+
 ## What is left
 
 The command has no room to grow. `python/` still compiles the library for itself, for about 190 s. To share that, it would have to join the workspace and be

@@ -266,7 +266,7 @@ impl Router {
 
     /// Lets the router that has handed a part over go on.
     fn note_taken(&self, link: usize, record: &Record) {
-        if let Some(rail) = self.links[link].rail.filter(|_| record.head().is_parcel()) {
+        if let Some(rail) = self.links[link].rail.filter(|_| record.head().is_hop_message()) {
             let before = self.common.desks[rail].handed_bytes.fetch_sub(record.front.len(), SeqCst);
             if (before - record.front.len()..before).contains(&self.least.backlog_bytes) {
                 fence(SeqCst);
@@ -480,7 +480,7 @@ impl Router {
                     self.dispatch.add(&self.common.desks, (rail, next), record);
                     continue;
                 }
-                if record.head().is_parcel() {
+                if record.head().is_hop_message() {
                     self.common.desks[self.rail].handed_bytes.fetch_add(record.front.len(), SeqCst);
                 }
                 // A router that has ended has said why.

@@ -266,7 +266,7 @@ impl Head {
     }
 
     /// Whether it belongs to a spread, and is for the router at the link's other end.
-    pub(crate) fn is_parcel(&self) -> bool {
+    pub(crate) fn is_hop_message(&self) -> bool {
         use Kind::*;
         matches!(self.kind(), Some(PartOfHopMessage | EndOfHopMessage | Ready))
     }

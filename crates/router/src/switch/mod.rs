@@ -97,7 +97,7 @@ impl Outlets {
     /// For a record that another rail of this machine would pass on to another machine: the link of this rail that
     /// leads to the same one.
     pub fn parallel_link(&self, head: Head) -> Option<usize> {
-        let (goal, rails) = (self.router_of(head.to).ok().filter(|_| !head.is_parcel())?, self.placement.rails);
+        let (goal, rails) = (self.router_of(head.to).ok().filter(|_| !head.is_hop_message())?, self.placement.rails);
         let parallel = goal - goal % rails + self.router % rails;
         (parallel != self.router).then(|| self.next_links[parallel as usize].into())
     }
@@ -219,7 +219,7 @@ impl Switch {
     /// Takes a record from the router at a link's other end.
     pub fn take_record(&mut self, link: usize, record: Record) -> io::Result<()> {
         let head = record.head();
-        if head.is_parcel() {
+        if head.is_hop_message() {
             return self.spread.take(&mut self.outlets, link, record);
         }
         self.outlets.forward(self.outlets.router_of(head.to)?, record);
