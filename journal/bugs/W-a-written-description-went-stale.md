@@ -21,6 +21,16 @@ Or two members changed places beneath a text that the user had written as `hf::m
 
 **What it cost.** One more line for a struct whose types differ, which the first run asks for. Its name in a commit stays the same. The tests' programs had eight such structs.
 
-**What remains.** A list of a union is not known to be whole, nor one that lacks a member which fits in padding that the compiler does not show. In C, a text that the user hands to `hf_describe_type` is still taken as it stands.
+**What remains.** A list may lack a member which fits in padding that the compiler does not show. In C, a text that the user hands to `hf_describe_type` is still taken as it stands.
 
 **Tests.** The two expected failures had shown that the edits passed. They are now `nor_does_a_type_that_is_described_from_outside`, and "no text" and "partly listed" in `a_type_whose_edits_could_not_be_seen_*`.
+
+## The list of a union
+
+All members of a union lie at offset 0, so no gap shows that one is missing. An edit within such a member then read the old bytes. That was first taken for unknowable.
+
+But C++20's `std::is_layout_compatible` holds for two unions only if they have equally many members of each type. So `HF_MEMBERS_OF` declares a twin with just the listed types, and the first run refuses a union that differs from it.
+A plain twin had another size than a packed union, so the twin is packed and takes the union's alignment. A bit-field or an anonymous struct cannot be matched, and must move into a named member.
+
+The trait says no for every union without a standard layout, such as one with both public and private members. Refusing those would close their old folders, so they pass unchecked, as all do where the library lacks the trait. Only g++ 12 was tried.
+The tests are "partly listed union", which the old header accepted, and `known_issue_nor_does_an_unlisted_member_*`.

@@ -8,6 +8,7 @@
 #include <cctype>
 #include <memory>
 #include <string_view>
+#include <tuple>
 #include <vector>
 
 #include "base.hpp"
@@ -41,10 +42,22 @@
 
 // Lists the data members of a class that cannot have HF_MEMBERS, outside any namespace, as in
 // `HF_MEMBERS_OF(Theirs, x, y);`. An explicit instantiation may name private ones.
+// clang-format off
 #define HF_MEMBERS_OF(Class, ...) \
     template <> \
     inline constexpr const char* hf::detail::listed_names<Class> = HF_QUOTE(__VA_ARGS__); \
+    _Pragma("pack(push, 1)") \
+    template <> \
+    struct hf::detail::Twin<Class> { \
+        template <class Types> \
+        union alignas(Class) Union { HF_SCAN_256(HF_TWINS(0, member, __VA_ARGS__, )) }; \
+    }; \
+    _Pragma("pack(pop)") \
     template struct hf::detail::MemberList<Class HF_EACH_OF(Class, __VA_ARGS__)>
+#define HF_TWINS(place, twin, name, ...) \
+    ::std::tuple_element_t<place, Types> twin; __VA_OPT__(HF_TWINS_LATER HF_BRACKETS(place + 1, twin##s, __VA_ARGS__))
+// clang-format on
+#define HF_TWINS_LATER() HF_TWINS
 #define HF_EACH_OF(Class, ...) HF_SCAN_256(HF_POINTERS(Class, __VA_ARGS__, ))
 #define HF_POINTERS(Class, name, ...) , &Class::name __VA_OPT__(HF_POINTERS_LATER HF_BRACKETS(Class, __VA_ARGS__))
 #define HF_POINTERS_LATER() HF_POINTERS
@@ -108,6 +121,10 @@ std::string describe() {
 template <class T>
 inline constexpr const char* listed_names = "";
 
+// HF_MEMBERS_OF gives it a union of just the listed members, which is packed so as to take the class's alignment.
+template <class T>
+struct Twin;
+
 struct ListedMember {
     std::string description;
     size_t offset, size, alignment;
@@ -118,10 +135,11 @@ struct ListedMember {
 #pragma GCC diagnostic ignored "-Wnon-template-friend"
 #endif
 
-// Declares the function that a MemberList defines.
+// Declares the functions that a MemberList defines.
 template <class T>
 struct ListOf {
     friend std::vector<ListedMember> listed_members(ListOf);
+    friend bool lacks_a_member_of_a_union(ListOf);
 };
 
 #pragma GCC diagnostic pop
@@ -141,6 +159,19 @@ struct MemberList {
         };
         const auto room = std::make_unique<Room>();
         return {find(reinterpret_cast<const T*>(room.get()), Pointers)...};
+    }
+
+    template <class... M, class... Owners>
+    static std::type_identity<std::tuple<M...>> types_of(M Owners::*...);
+
+    // Two unions are layout-compatible only if they have equally many members of each type.
+    friend bool lacks_a_member_of_a_union(ListOf<T>) {
+#ifdef __cpp_lib_is_layout_compatible
+        using Types = typename decltype(types_of(Pointers...))::type;
+        if constexpr (std::is_union_v<T> && std::is_standard_layout_v<T>)
+            return !std::is_layout_compatible_v<T, typename Twin<T>::template Union<Types>>;
+#endif
+        return false;
     }
 };
 

@@ -323,13 +323,14 @@ private:
                sizeof(T) < std::min(sizeof(typename T::hf_bit_first), sizeof(typename T::hf_bit_last));
     }
 
-    // Only its author can tell that the list of a union is whole.
     static std::string describe_listed() {
         std::vector<ListedMember> members = listed_members(ListOf<T>());
         std::string text = before_edit<T>(listed_names<T>);
         for (const ListedMember& member : members) text += member.description + std::to_string(member.offset);
-        refuse_unless(!lacks_a_member(members), "a member of " + name() + " is edited",
-                      "list all of its data in HF_MEMBERS_OF(...)");
+        refuse_unless(!lacks_a_member(members) && !lacks_a_member_of_a_union(ListOf<T>()),
+                      "a member of " + name() + " is edited",
+                      std::string("list all of its data in HF_MEMBERS_OF(...)") +
+                          (std::is_union_v<T> ? ". Put its bit-fields and anonymous structs into named members" : ""));
         return text;
     }
 

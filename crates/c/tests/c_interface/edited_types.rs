@@ -75,6 +75,12 @@ fn nor_does_a_type_that_is_described_from_outside() {
 }
 
 #[test]
+#[should_panic = "the edit has passed"]
+fn known_issue_nor_does_an_unlisted_member_of_a_union_with_private_ones() {
+    assert_edit_is_refused(&IN_CPP, "partly private union");
+}
+
+#[test]
 fn a_type_whose_edits_could_not_be_seen_is_refused_in_its_first_run() {
     let folder = tempfile::tempdir().unwrap();
     let launch = |way| launch_as_solver(&IN_CPP[0], folder.path(), "-n 1 --no-commit", way);
@@ -97,6 +103,7 @@ fn a_type_whose_edits_could_not_be_seen_is_refused_in_its_first_run() {
         ("unlisted alignment", "the length `2 * HEADS`"),
         ("no text", "declare them within HF_MEMBERS"),
         ("partly listed", "list all of its data in HF_MEMBERS_OF"),
+        ("partly listed union", "list all of its data in HF_MEMBERS_OF"),
         ("bare optional", "declare them within HF_MEMBERS"),
         ("bare alignment", "declare them within HF_MEMBERS"),
         ("bare union", "make it an anonymous union"),

@@ -310,6 +310,32 @@ union OldUnion {
 
 HF_MEMBERS_OF(OldUnion, letter, weight);
 
+union [[gnu::packed]] PackedUnion {
+    int count, other_count;
+    char letters[5];
+};
+
+HF_MEMBERS_OF(PackedUnion, letters, count, other_count);
+
+union PartlyListedUnion {
+    double weight;
+    Theirs bounds;
+    Real other_weight;
+    Theirs other_bounds;
+};
+
+HF_MEMBERS_OF(PartlyListedUnion, weight, bounds, other_weight);
+
+// The compiler compares no union whose members differ in their access.
+union PartlyPrivateUnion {
+    double weights[2];
+
+private:
+    Theirs bounds_;
+};
+
+HF_MEMBERS_OF(PartlyPrivateUnion, weights);
+
 struct WithOptional : Low {
     HF_MEMBERS(std::optional<double> best; char stage;)
 };
@@ -338,6 +364,8 @@ int main(int, char** arguments) {
         if (way == "listed") save<Theirs>(world);
         if (way == "listed base") save<TheirClass>(world);
         if (way == "partly listed") save<PartlyListed>(world);
+        if (way == "partly listed union") save<PartlyListedUnion>(world);
+        if (way == "partly private union") save<PartlyPrivateUnion>(world);
         if (way == "renamed") save<Renamed>(world);
         if (way == "no text") save<Unnamed>(world);
         if (way == "like bases") save<LikeBases>(world);
@@ -363,7 +391,7 @@ int main(int, char** arguments) {
         if (way == "bare union") save<BareUnion>(world);
         if (way == "bare bits") save<BareBits>(world);
         if (way == "sound") save<Sound, LongAndSound, Mixed, LargeClass, PaddedClass, OldUnion, WithOptional>(world);
-        if (way == "sound") save<Extended, ClassWithBytes>(world);
+        if (way == "sound") save<Extended, ClassWithBytes, PackedUnion>(world);
         world.checkpoint();
     });
 }
