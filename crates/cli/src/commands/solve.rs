@@ -96,6 +96,7 @@ pub fn solve(arguments: &Solve) -> Result<()> {
 
         let mut answer = decode(&outcome.result.take().unwrap_or_default())?;
         answer.error_seconds = answer.error_seconds.or(error_seconds);
+        warn_of_missed_tolerance(arguments, &answer);
         let solved = Solved {
             results: Results::new(&answer, &[])?,
             seconds: Seconds::new(answer, loading.unwrap_or(0.0), launched),
@@ -115,6 +116,13 @@ pub fn solve(arguments: &Solve) -> Result<()> {
         say(format_args!("removed {}, which a refusal of this job had left", dir.display()));
     }
     Ok(())
+}
+
+fn warn_of_missed_tolerance(arguments: &Solve, answer: &Answer) {
+    let error = answer.ladder.as_ref().and_then(|ladder| ladder.rungs.last()?.estimate?.error);
+    if let Some(tolerance) = arguments.tolerance.filter(|tolerance| error.is_none_or(|error| error > *tolerance)) {
+        say(format_args!("warning: the tolerance of {tolerance:e} was not reached; the result says what limited it"));
+    }
 }
 
 /// For a host other than the first. Python would wait there for answers that never come.

@@ -196,6 +196,10 @@ fn a_ladder_ends_at_its_tolerance_and_its_folder_keeps_each_rungs_estimate() {
         assert!(earlier[0]["kept"].is_f64() && is_within(&found["evaluations"][0]), "{found}");
         let again = scratch.json("solve job.json -n 2 --fit --tolerance 1e-3 --dir state");
         assert_eq!((&again["ladder"], &again["evaluations"]), (&found["ladder"], &found["evaluations"]));
+        let met = scratch.run("solve job.json -n 2 --fit --tolerance 1e-3 --dir state").expect(0, &[]);
+        assert!(!met.stderr.contains("not reached"), "{}", met.stderr);
+        scratch.vary("job.json", "job.json", json!({"min_coefficient": 1e-3}));
+        scratch.run("solve job.json -n 2 --fit --tolerance 1e-9").expect(0, &["tolerance of 1e-9 was not reached"]);
     }
 }
 
