@@ -127,6 +127,14 @@ class Importer(ConvertVisitor):
             raise_from_node(node, f"'{node.name.name}' takes {wanted} angles, not {len(node.arguments)}")
         return super().visit_QuantumGate(node, context)
 
+    def visit_ForInLoop(self, node: ast.ForInLoop, context: State) -> State:
+        try:
+            return super().visit_ForInLoop(node, context)
+        except TypeError:
+            # Qiskit cannot choose a qubit by the loop's variable, and names no line.
+            raise_from_node(node, "this `for` loop is control flow; write out its gates")
+            raise
+
     def visit_QuantumPhase(self, node: ast.QuantumPhase, context: State) -> State:
         gate = GlobalPhaseGate(self._resolve_angle(node.argument, context))
         for modifier in reversed(node.modifiers):

@@ -167,6 +167,7 @@ def test_a_root_is_the_principal_one(read, text, right):
         (3, "qubit[3] q; x q[2:0];", "is empty"),
         (3, "qubit[3] q; rx(1/2) q;", "divides integers"),
         (3, "qubit[3] q; pow(1/2) @ x q;", "divides integers"),
+        (3, "qubit[3] q; for int i in [0:2] { x q[i]; }", "loop is control flow"),
         (3, "qubit[3] q; rx(1, 2) q;", "takes 1 angles"),
         (2, "qreg q[3]; opaque sx a; gate own a { h a; } own q; sx q;", "'sx' on qubits"),
         (2, "qreg q[3]; opaque delay a, b; delay q[0], q[1];", "'delay' on qubits"),
