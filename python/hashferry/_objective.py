@@ -2,6 +2,7 @@
 
 import hashlib
 import os
+import threading
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import Any, Literal
@@ -33,7 +34,8 @@ class Objective:
     Where a point has strayed, it builds there and answers with the new build. So it can be given to any optimiser, as
     in `scipy.optimize.minimize(objective, objective.parameters, jac=True)`. The value steps a little at each build.
 
-    The arguments are those of `PauliJob`. With a `dir`, each of its launches has a folder there.
+    The arguments are those of `PauliJob`. With a `dir`, each of its launches has a folder there. Threads take turns.
+    The `noise_factor` of a converted job has a slope of 0 here, and only `evaluate` takes another one.
     """
 
     builds: int
@@ -54,6 +56,9 @@ class Objective:
         self._fields.pop("evaluate_at", None)
         self._takes_gates = isinstance(qubits := self._fields.get("qubits"), int) and qubits <= MOST_QUBITS
         self.builds = 0
+        self._own_point = self._point
+        # A point needs its build until it has been answered.
+        self._lock = threading.RLock()
         self._last: Sample | None = None
         self._job: MovingJob | None = None
         self._start(self._fields.get("gates"), self._point)
@@ -76,15 +81,18 @@ class Objective:
 
     def __call__(self, parameters: ArrayLike) -> tuple[float, Vector]:
         """The value at a point, and its gradient."""
-        point = self._checked(parameters)
-        if self._last is None or not np.array_equal(point, self._last.point):
-            found = None if self._built_at is None else self._sample(point)
-            if found is None or found.growth > MOST_GROWTH:
-                self._build_at(point)
-                found = self._sample(point)
-            self._last = found
-        self._point = point
-        return self._last.value, self._last.slopes[: len(point)].copy()
+        with self._lock:
+            point = self._checked(parameters)
+            held = self._held_places(point)
+            if self._last is None or not np.array_equal(point, self._last.point):
+                found = None if self._built_at is None else self._sample(point)
+                if found is None or found.growth > MOST_GROWTH:
+                    self._build_at(point)
+                    found = self._sample(point)
+                found.slopes[held] = 0
+                self._last = found
+            self._point = point
+            return self._last.value, self._last.slopes[: len(point)].copy()
 
     def value(self, parameters: ArrayLike) -> float:
         return self(parameters)[0]
@@ -94,10 +102,11 @@ class Objective:
 
     def evaluate(self, parameters: ArrayLike | None = None) -> PauliResult:
         """All that a build at this point gives there, the errors too. By default that is the latest point."""
-        point = self._checked(self._point if parameters is None else parameters)
-        if self._built_at is None or not np.array_equal(point, self._built_at):
-            self._build_at(point)
-        self._point, found = point, vars(self._running().evaluate(self._padded(point)))
+        with self._lock:
+            point = self._checked(self._point if parameters is None else parameters)
+            if self._built_at is None or not np.array_equal(point, self._built_at):
+                self._build_at(point)
+            self._point, found = point, vars(self._running().evaluate(self._padded(point)))
         of_slopes = (name for name in found if name.startswith("gradient") and found[name] is not None)
         return PauliResult(**{**found, **{name: found[name][: len(point)] for name in of_slopes}})
 
@@ -105,13 +114,21 @@ class Objective:
         """The value as a function that JAX can compile, map and differentiate once. It keeps this objective alive."""
         import jax
 
-        def both(point: Any) -> Any:
-            def call(point: Any) -> tuple[Any, Any]:
-                value, gradient = self(np.asarray(point))
-                return np.asarray(value, point.dtype), gradient.astype(point.dtype)
+        recast = jax.lax.bitcast_convert_type
 
-            shapes = tuple(jax.ShapeDtypeStruct(shape, point.dtype) for shape in ((), point.shape))
-            return jax.pure_callback(call, shapes, point, vmap_method="sequential")
+        def both(point: Any) -> Any:
+            kind = point.dtype
+
+            # It may run on a thread that lacks the caller's `enable_x64`, so numbers travel as bytes.
+            def call(given: Any, _: Any) -> Any:
+                value, gradient = self(np.array(given).view(kind)[..., 0].astype(np.float64))
+                return np.append(value, gradient).astype(kind)[:, None].view(np.uint8)
+
+            shape = jax.ShapeDtypeStruct((1 + point.size, kind.itemsize), np.uint8)
+            # The point itself goes too. JAX then refuses a second derivative, which it would take for 0 with bytes.
+            found = jax.pure_callback(call, shape, recast(point, np.uint8), point, vmap_method="sequential")
+            numbers = recast(found, kind)
+            return numbers[0], numbers[1:]
 
         def with_slope(points: Any, directions: Any) -> tuple[Any, Any]:
             value, gradient = both(points[0])
@@ -119,34 +136,53 @@ class Objective:
 
         function = jax.custom_jvp(lambda point: both(point)[0])
         function.defjvp(with_slope)
-        return lambda point: function(jax.numpy.asarray(point, dtype=jax.numpy.result_type(point, float)))
+
+        def value(parameters: Any) -> Any:
+            point = jax.numpy.asarray(parameters)
+            # An error in the callback would come wrapped, and perhaps only later.
+            self._checked(np.zeros(point.shape, complex if jax.numpy.iscomplexobj(point) else float))
+            return function(point.astype(jax.numpy.result_type(point, float)))
+
+        return value
 
     def pool_slopes(self, pool: Iterable[Generator], parameters: ArrayLike | None = None, *, at: Side) -> Vector:
         """The slope at θ = 0 that `exp(-iθG/2)` would have at one end, for each G. It takes one build.
 
         Each G is a list of terms, like the job's observable. The point is the latest unless given.
         """
-        point, pool = self._checked(self._point if parameters is None else parameters), list(pool)
-        gates = [gate for number, own in enumerate(pool, len(point)) for gate in self._rotations(own, number)]
-        self._build(self._joined(gates, at), np.append(point, np.zeros(len(pool))))
-        self._point = point
-        return self._sample(point).slopes[len(point) : len(point) + len(pool)]
+        with self._lock:
+            point, pool = self._checked(self._point if parameters is None else parameters), list(pool)
+            gates = [gate for number, own in enumerate(pool, len(point)) for gate in self._rotations(own, number)]
+            self._build(self._joined(gates, at), np.append(point, np.zeros(len(pool))))
+            self._point = point
+            return self._sample(point).slopes[len(point) : len(point) + len(pool)]
 
     def add(self, generator: Generator, *, at: Side) -> None:
         """Adds the gate `exp(-iθG/2)`, whose θ is a new last parameter. The strings of G must commute.
 
         At the "start" it acts after the job's `preparation` and before all other gates, and at the "end" after all.
         """
-        if clash := first_clash(plain_entries(generator)):
+        if clash := first_clash(terms_of(generator)):
             raise BadCallError(f"the generator's strings {clash} do not commute; add it in several steps")
-        gates, point = self._joined(self._rotations(generator, len(self._point)), at), np.append(self._point, 0.0)
-        self._build(gates, point)
-        self._fields["gates"], self._point, self._built_at = gates, point, point
+        with self._lock:
+            gates, point = self._joined(self._rotations(generator, len(self._point)), at), np.append(self._point, 0.0)
+            self._build(gates, point)
+            self._fields["gates"], self._point, self._built_at = gates, point, point
+
+    def _held_places(self, point: Vector) -> list[int]:
+        """An optimiser would find any value by changing the noise."""
+        if self._guard is None or (place := self._guard.noise_factor) is None:
+            return []
+        # JAX rounds it to 32 bits.
+        if np.float32(point[place]) != np.float32(self._own_point[place]):
+            raise BadCallError(
+                f"parameter {place} is the job's noise_factor, which must stay {self._own_point[place]} in a search. "
+                "`evaluate` takes any. For an optimiser that moves it, convert the circuit with no noise_factor"
+            )
+        return [place]
 
     def _rotations(self, generator: Generator, parameter: int) -> list[Entry]:
-        gates = plain_entries(generator)
-        if not all("coefficient" in term for term in gates):
-            raise BadCallError('a generator is a list of terms, each with a string and a "coefficient"')
+        gates = terms_of(generator)
         for gate in gates:
             gate.update(parameter=parameter, scale=gate.pop("coefficient"))
         gates = [gate for gate in gates if gate.get("pauli") or gate.get("majorana")]
@@ -222,3 +258,14 @@ class Objective:
 
     def __exit__(self, *_: object) -> None:
         self.close()
+
+
+def terms_of(generator: Generator) -> list[Entry]:
+    """A copy of its terms."""
+    terms = list(generator)
+    if not all(isinstance(term, Mapping) and "coefficient" in term for term in terms):
+        raise BadCallError(
+            'a generator is a list of terms, each with a string and a "coefficient". `hashferry.qiskit.terms` and '
+            "`hashferry.openfermion.terms` make one of an operator"
+        )
+    return plain_entries(terms)

@@ -1,5 +1,7 @@
 """`hashferry.Objective`, held against state vectors."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import numpy as np
 import pytest
 from scipy.optimize import minimize
@@ -51,6 +53,50 @@ def test_jax_differentiates_compiles_and_maps_it() -> None:
             right, gradient = energy(2 * point)
             assert value == pytest.approx(right**2, abs=1e-4) and slope == pytest.approx(4 * right * gradient, abs=1e-3)
 
+        def in_a_loop(point):
+            return jax.lax.scan(lambda total, _: (function(point + total), None), 0.0, length=2)[0]
+
+        for own in (function, in_a_loop):
+            with pytest.raises(ValueError, match="JVP"):
+                jax.hessian(own)(points[0])
+
+
+def test_jax_keeps_64_bits_on_its_own_threads_and_takes_a_list() -> None:
+    jax, job = pytest.importorskip("jax"), chain(4, 1)
+    with hashferry.Objective(job, 1) as energy, jax.enable_x64(True):
+        function, right = energy.for_jax(), exact_value(job, job["parameters"])
+        # JAX leaves work of this size to another thread.
+        slow = jax.jit(lambda point, zeros: function(point + (zeros @ zeros)[0, 0]))
+        assert float(slow(np.array(job["parameters"]), np.zeros((600, 600)))) == pytest.approx(right, abs=1e-12)
+        assert float(function(job["parameters"])) == pytest.approx(right, abs=1e-12)
+        with pytest.raises(hashferry.InputError, match="shape"):
+            function([0.0])
+
+
+def test_each_thread_is_answered_from_a_build_that_suits_its_point() -> None:
+    job = chain(8, 2, min_coefficient=1e-6)
+    points = np.random.default_rng(4).normal(size=(32, len(job["parameters"]))) * np.tile([[1e-4], [1]], (16, 1))
+    with hashferry.Objective(job, 2) as energy, ThreadPoolExecutor(4) as threads:
+        values = list(threads.map(energy.value, points))
+    assert values == pytest.approx([exact_value(job, point) for point in points], abs=1e-3)
+
+
+def test_an_optimiser_leaves_the_noise_factor_of_a_converted_job() -> None:
+    noise = pytest.importorskip("qiskit_aer.noise")
+    from qiskit.circuit import Parameter, QuantumCircuit
+
+    from hashferry.qiskit import job
+
+    circuit = QuantumCircuit(1)
+    circuit.rx(Parameter("angle"), 0)
+    circuit.append(noise.depolarizing_error(0.1, 1), [0])
+    with hashferry.Objective(job(circuit, "Z", [2.0], noise_factor=1), 1) as energy:
+        found = minimize(energy, energy.parameters, jac=True, method="L-BFGS-B")
+        assert found.x == pytest.approx([np.pi, 1], abs=1e-4) and found.fun == pytest.approx(-0.9)
+        with pytest.raises(ValueError, match="noise_factor"):
+            energy([np.pi, 2])
+        assert energy.evaluate([np.pi, 2]).value == pytest.approx(-0.81)
+
 
 def test_gates_go_to_either_end_on_the_same_ranks_and_outlast_a_kill() -> None:
     pool = [generator("Y0 X1", "X0 Y1"), generator("Y2 Z3"), generator("Y1", "Z1 Y2")]
@@ -98,6 +144,7 @@ def test_mistakes_are_named_and_change_nothing(tmp_path) -> None:
             (generator("Y0"), "start", "preparation"),
             (generator("Y0"), "middle", "start"),
             (job["gates"][:1], "end", "coefficient"),
+            (["Y0"], "end", "qiskit.terms"),
         ]:
             with pytest.raises(ValueError, match=cause):
                 energy.add(own, at=at)
