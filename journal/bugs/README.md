@@ -234,6 +234,7 @@ so the code and tests that they name may be gone.
 - [A file that the solver opens was not checked](W-a-file-that-the-solver-opens-was-not-checked.md)
 - [The tracer took a user's code for another's](W-the-tracer-took-a-users-code-for-anothers.md)
 - [Names, flags and scripts went unseen](W-names-flags-and-scripts-went-unseen.md)
+- [A resolved link and a new folder went unseen](W-a-resolved-link-and-a-new-folder-went-unseen.md)
 - [An edited element read its old bytes](W-an-edited-element-read-its-old-bytes.md)
 - [Edits outside a description went unseen](W-edits-outside-a-description-went-unseen.md)
 - [A written description went stale](W-a-written-description-went-stale.md)
@@ -272,6 +273,7 @@ so the code and tests that they name may be gone.
 - [A stale build went unnoticed](a-stale-build-went-unnoticed.md)
 - [A limit on weight dulled the growth](a-weight-limit-dulled-the-growth.md)
 - [`minimize` left a minimum for truncation's noise](minimize-left-a-minimum-for-noise.md)
+- [An `Objective` answered from another thread's build, and let the noise go negative](W-an-objective-answered-from-another-threads-build.md)
 - [The tolerances were misstated](the-tolerances-were-misstated.md)
 
 ## Hangs and crashes

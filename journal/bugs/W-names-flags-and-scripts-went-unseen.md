@@ -71,4 +71,4 @@ A second model later found more forms that resumed with status 0. Each of these 
 | `os.fwalk`, or a listing by descriptor | It had no path. | The tracer finds the folder behind the descriptor. |
 | a listed file that becomes a folder, or the reverse | A listing gives each name's kind with no look, and only the name was kept. | A folder's name is kept with a slash. A link counts as what it leads to, so a project may be staged by links. |
 
-Two others stay, as expected failures. A new folder under `**` in the working folder looks like one for results. A link that is only read, by `readlink` or `realpath`, looks like the one by which a project finds its own folder after it has been staged anew.
+Two others were left as having no fix: a new folder under `**` in the working folder, and a link that is only read. [Both had one](W-a-resolved-link-and-a-new-folder-went-unseen.md).

@@ -73,6 +73,9 @@ def _hear_glob(whole: object) -> None:
             pattern = next((later for later in steps[place:] if later != "**"), "") or "*"
             folder = normpath("".join(f"{earlier}/" for earlier in steps[:place]))
             _patterns.setdefault(folder, set()).update({pattern, step.replace("**", "*")})
+            # Any folder may come there, but only one that holds what the rest seeks is an input.
+            if step in ("*", "**") and "".join(steps[place:]).strip("*"):
+                _patterns[folder].add("/".join(steps[place:]))
             return
 
 
@@ -102,6 +105,7 @@ _HEARERS: "dict[str, Callable[..., None]]" = {
     "marshal.load": lambda: _hear_run(_last_opened),
     "glob.glob": lambda whole, *_: _hear_glob(whole),
     "pathlib.Path.glob": lambda folder, pattern: _hear_glob(f"{folder}/{pattern}"),
+    "pathlib.Path.rglob": lambda folder, pattern: _hear_glob(f"{folder}/**/{pattern}"),
     "os.listdir": _hear_listing,
     "os.scandir": _hear_listing,
 }

@@ -70,6 +70,12 @@ def expect(status: int, text: str = "", options: str = "-n1", **variables: str) 
         ("glob.glob('d*')", "touch deck2", "has gained deck2"),
         ("glob.glob('ca*/deck')", "mkdir case2; cp deck case2", "has gained case2"),
         ("glob.glob('**/d*', recursive=True)", "touch deck2", "has gained deck2"),
+        ("glob.glob('**/deck', recursive=True)", "mkdir -p more/in; cp deck more/in", "has gained more/in/deck"),
+        ("glob.glob('*/deck')", "mkdir more; cp deck more", "*/deck, which the job has listed, has gained more/deck"),
+        ("list(pathlib.Path().rglob('*ck'))", "mkdir more; cp deck more", "has gained more/deck"),
+        ("os.readlink('link')", "ln -sf other link", "the link link, which the job has read, now leads to other"),
+        ("shell('cat $(realpath link)')", "ln -sf other link", "now leads to other"),
+        ("pathlib.Path('link').resolve().read_text()", "rm link; cp other link", "which the job has read, is gone"),
         ("list(map(list, [glob.iglob('d*'), glob.iglob('o*')]))", "touch deck2", "has gained deck2"),
         ("glob.iglob('case/*.dat'), os.listdir('case')", "cp deck case", "has gained case/deck"),
         ("list(os.fwalk('case'))", "cp deck case", "has gained case/deck"),
@@ -265,6 +271,8 @@ def test_a_rank_may_not_start_from_another_file() -> None:
         "os.listdir('case'), os.mkdir(f'case/{time.time_ns()}')",
         "[os.remove(old) for old in glob.glob('oth*')]",
         "os.path.exists('blank') and os.remove('blank')",
+        "os.readlink('link'), shell(f'ln -sf {time.time_ns()} link')",
+        "glob.glob('*/part'), os.mkdir(new := str(time.time_ns())), open(f'{new}/part', 'w')",
     ],
 )
 def test_a_jobs_own_files_stop_nothing(step: str) -> None:
@@ -345,6 +353,7 @@ def test_what_the_job_has_done_to_a_name_after_its_last_commit_stops_nothing(lat
     [
         ("os.listdir(), shell('ls')", "touch slurm-2.out"),
         ("glob.glob('case/*.dat')", "touch case/plot.png"),
+        ("glob.glob('**/deck', recursive=True), glob.glob('*/deck')", "mkdir plots; touch plots/deck.png"),
         ("os.listdir('case')", "touch case/.deck.swp"),
         ("shell(f'PYTHONPATH=case {sys.executable} -c pass')", "touch case/notes"),
         ("os.listdir('case'), open('case/result', 'w')", "touch case/plot.png"),
@@ -407,6 +416,16 @@ def test_a_project_may_be_staged_in_another_place_at_each_launch() -> None:
     for stage, deck, status in [("a", 1, 0), ("b", 1, 0), ("c", 2, 2)]:
         shell(f"rm -rf case/*; mkdir case/{stage}; echo {deck} > case/{stage}/deck; touch case/{stage}/flag")
         expect(status, STAGE=f"case/{stage}")
+
+
+def test_a_link_may_lead_to_the_solver_in_another_place_but_not_to_other_decks() -> None:
+    prepare("read(decks / 'deck')", "pathlib.Path(__file__).resolve(); decks = pathlib.Path('decks').resolve()")
+    Path("job").write_text(f"exec {sys.executable} -B now/solver.py")
+    shell("mkdir a b case/1 case/2; cp solver.py a; mv solver.py b; cp deck case/1; cp other case/2/deck")
+    for code, decks, status in [("a", 1, 0), ("b", 1, 0), ("b", 2, 2)]:
+        shell(f"ln -sfn {code} now; ln -sfn case/{decks} decks")
+        expect(status, "now leads to case/2" * bool(status))
+    expect(0, options="-n1 --output=decks")
 
 
 def test_no_signal_makes_a_traced_call_fail() -> None:
@@ -473,8 +492,6 @@ def finish() -> None:
         ("[os.path.exists('flag') for _ in range(2)]", "touch flag"),
         ("len(os.listdir())", "cp deck more"),
         ("len(os.listdir('case')), open('case/result', 'w')", "cp deck case"),
-        ("glob.glob('**/deck', recursive=True)", "mkdir more; cp deck more"),
-        ("os.readlink('link')", "ln -sf other link"),
     ],
 )
 def test_a_name_that_passes_for_a_signal_or_a_result_is_checked(step: str, change: str) -> None:
@@ -482,6 +499,21 @@ def test_a_name_that_passes_for_a_signal_or_a_result_is_checked(step: str, chang
     finish()
     shell(change)
     expect(2)
+
+
+@known_issue
+def test_a_link_that_a_wrapper_makes_may_not_lead_elsewhere_once_it_has_been_resolved() -> None:
+    prepare("read(os.path.realpath('link'))", wrapper="ln -sf ${DECK:-deck} link")
+    finish()
+    expect(2, DECK="other")
+
+
+@known_issue
+def test_a_link_to_the_place_for_results_may_lead_elsewhere() -> None:
+    prepare("open(os.path.realpath('link'), 'w')")
+    finish()
+    shell("ln -sf other link")
+    expect(0)
 
 
 @known_issue

@@ -40,7 +40,7 @@ pub enum Fact {
         /// The first rank to look, if none has done so twice, or before it joined. The job then does not poll for it.
         once_by: Option<u32>,
     },
-    /// The path ends in a pattern, which these names have fitted on this machine.
+    /// The path ends in a pattern, which these names have fitted on this machine. A link's text counts as such a name.
     Names {
         /// Of each name and of its real path, sorted.
         marks: Vec<(Mark, Mark)>,

@@ -125,6 +125,16 @@ impl Refusals<'_> {
         ))
     }
 
+    /// With its text, if it is still a link.
+    pub fn link(&self, link: &Path, text: Option<&Path>) -> Error {
+        let output = self.0.name_list("output");
+        let what = text.map_or("is gone".into(), |text| format!("now leads to {}", text.display()));
+        self.changed(format_args!(
+            "the link {}, which the job has read, {what} (if the answer does not depend on it, name it with {output})",
+            link.display()
+        ))
+    }
+
     pub fn unwatched(&self) -> Error {
         let input = self.0.name_list("input");
         let (how, option) = match self.0.placed {

@@ -9,16 +9,25 @@ use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
+use super::links::link_of;
 use super::own::Bond;
 use super::ranks::Rank;
 use super::{Check, State};
-use crate::Error;
 use crate::identity::hashing::{patiently, shows_absence};
 use crate::identity::notes::{Fact, Mark, mark};
 use crate::identity::opens::DRAFTS_END;
+use crate::{DiskWatch, Error};
 
 /// A longer listing is not noted. Each name takes 16 bytes of the agent's memory.
 const MOST_NAMES: usize = 1 << 15;
+
+/// A listing's folder, and the steps of its pattern. There are several only if the first is `*` or `**`.
+fn split(path: &Path) -> (PathBuf, Vec<&OsStr>) {
+    let mut steps = Vec::from_iter(path);
+    let first = steps.iter().position(|step| *step == "*" || *step == "**");
+    let pattern = steps.split_off(first.unwrap_or(steps.len().saturating_sub(1)));
+    (PathBuf::from_iter(steps), pattern)
+}
 
 /// Whether a name starts and ends as the shell's pattern does.
 fn may_match(pattern: &OsStr, name: &OsStr) -> bool {
@@ -28,7 +37,7 @@ fn may_match(pattern: &OsStr, name: &OsStr) -> bool {
     let is_passing = (name.starts_with(b".") && !start.starts_with(b"."))
         || name == b"__pycache__"
         || name.ends_with(DRAFTS_END.as_bytes());
-    name.starts_with(start) && name.ends_with(parts.next_back().unwrap_or_default()) && !is_passing
+    parts.next_back().map_or(name == start, |end| name.starts_with(start) && name.ends_with(end)) && !is_passing
 }
 
 /// A folder's name ends in a slash, since a listing shows which names are folders, with no look at them.
@@ -61,22 +70,31 @@ impl Check {
     }
 
     pub(super) fn names_fact(&self, state: &State, path: &Path) -> Result<Option<Fact>, Error> {
-        Ok(self.names_at(state, path)?.map(|(real, names)| {
-            let mut marks = Vec::from_iter(names.iter().map(|name| (mark(name), mark(within(&real, name)))));
+        let marks = match link_of(path) {
+            Some(link) => self.marks_of_link(state, link)?,
+            None => self
+                .names_at(state, path)?
+                .map(|(real, names)| Vec::from_iter(names.iter().map(|name| (mark(name), mark(within(&real, name)))))),
+        };
+        Ok(marks.map(|mut marks| {
             marks.sort_unstable();
             Fact::Names { marks, machine: self.config.machine }
         }))
     }
 
     pub(super) fn check_listing(&self, state: &State, path: &Path, old: &[(Mark, Mark)]) -> Result<(), Error> {
-        let names = self.names_at(state, path)?.filter(|_| self.has_folder(path));
+        if let Some(link) = link_of(path) {
+            return self.check_link(state, link, old);
+        }
+        let (folder, _) = split(path);
+        let names = self.names_at(state, path)?.filter(|_| self.has_folder(&folder.join("*")));
         let Some((_, names)) = names else { return Ok(()) };
         let gain = names.iter().find(|name| old.binary_search_by_key(&mark(name), |(name, _)| *name).is_err());
         let is_jobs = |(_, real): &(Mark, Mark)| self.is_marked(state, *real) || self.is_renamed(state, *real);
         if (gain.is_none() && names.len() == old.len()) || old.iter().any(is_jobs) {
             return Ok(());
         }
-        Err(self.refuse().listed(path, gain.map(|name| path.with_file_name(name)).as_deref()))
+        Err(self.refuse().listed(path, gain.map(|name| folder.join(name)).as_deref()))
     }
 
     /// A project may be staged in another folder at each launch, so the names that go with their folder do not count.
@@ -97,18 +115,50 @@ impl Check {
         }
     }
 
+    /// The paths from a real folder that fit a pattern, up to one more than `MOST_NAMES`.
+    fn search(&self, folder: &Path, pattern: &[&OsStr]) -> io::Result<Vec<OsString>> {
+        let (mut names, mut searches) = (Vec::new(), vec![(PathBuf::new(), pattern)]);
+        while let Some((inner, steps)) = searches.pop().filter(|_| names.len() <= MOST_NAMES) {
+            let [step, rest @ ..] = steps else { continue };
+            let is_deep = *step == "**" && !rest.is_empty();
+            searches.extend(is_deep.then(|| (inner.clone(), rest)));
+            DiskWatch::note_life();
+            let entries = match fs::read_dir(folder.join(&inner)) {
+                Err(error) if shows_absence(&error) => continue,
+                entries => entries?,
+            };
+            for entry in entries.filter(|entry| entry.as_ref().map_or(true, |own| may_match(step, &own.file_name()))) {
+                // A name may go while it is listed.
+                let (name, entry) = match entry.and_then(|entry| Ok((name_of(&entry)?, entry))) {
+                    Err(error) if shows_absence(&error) => continue,
+                    found => found?,
+                };
+                // `**` follows no link, since one may lead in a circle.
+                let is_searched = name.as_bytes().ends_with(b"/") && (!is_deep || entry.file_type()?.is_dir());
+                if rest.is_empty() {
+                    names.push(inner.join(name).into());
+                } else if is_searched && !self.is_launchs_own(&entry.path()) {
+                    searches.push((inner.join(name), if is_deep { steps } else { rest }));
+                }
+                if names.len() > MOST_NAMES {
+                    break;
+                }
+            }
+        }
+        // A pattern with two `**` can find a name twice.
+        names.sort_unstable();
+        names.dedup();
+        Ok(names)
+    }
+
     /// With their folder's real path. `None` if they are not held: if one is the job's or the launch's work, or if the folder is everybody's.
     fn names_at(&self, state: &State, path: &Path) -> Result<Option<(PathBuf, Vec<OsString>)>, Error> {
-        let Some((folder, pattern)) = path.parent().zip(path.file_name()) else { return Ok(None) };
+        let (folder, pattern) = split(path);
         let folder = Path::new(".").join(folder);
         let list = || {
             let real = folder.canonicalize()?;
             let is_shared = self.working_folder.starts_with(&real) || real.metadata()?.mode() & libc::S_ISVTX != 0;
-            let is_listed = |entry: &DirEntry| may_match(pattern, &entry.file_name());
-            let entries = fs::read_dir(&folder)?.filter(|entry| entry.as_ref().map_or(true, is_listed));
-            // A name may go while it is listed.
-            let names = entries.map(|entry| name_of(&entry?)).filter(|name| !name.as_ref().is_err_and(shows_absence));
-            Ok((real, is_shared, names.take(MOST_NAMES + 1).collect::<Result<Vec<_>, _>>()?))
+            self.search(&real, &pattern).map(|names| (real, is_shared, names))
         };
         let (real, is_shared, names) = self.look(&folder, || match patiently(list) {
             Err(error) if shows_absence(&error) => Ok((PathBuf::new(), false, Vec::new())),
@@ -123,7 +173,7 @@ impl Check {
                 || self.is_launchs_own(&real.join("machine-0"))
                 || self.inputs.is_output(&within(&folder, name))
         };
-        let is_free = (is_shared && pattern == "*") || self.inputs.is_output(&folder) || names.iter().any(is_jobs);
+        let is_free = (is_shared && pattern == ["*"]) || self.inputs.is_output(&folder) || names.iter().any(is_jobs);
         let is_held = !is_free && names.len() <= MOST_NAMES;
         Ok(is_held.then(|| (self.shorten(&real).into(), names)))
     }
@@ -135,5 +185,6 @@ fn a_pattern_goes_by_its_start_and_its_end() {
         Vec::from_iter(names.split(' ').map(|name| may_match(pattern.as_ref(), name.as_ref())))
     };
     assert_eq!(matches("a[0-9]*.dat", "a1.dat b1.dat a1.out"), [true, false, false]);
+    assert_eq!(matches("deck", "deck deck.png"), [true, false]);
     assert_eq!(matches("*", "deck .deck.swp __pycache__"), [true, false, false]);
 }

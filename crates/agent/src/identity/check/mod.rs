@@ -4,6 +4,7 @@ mod commit;
 mod decks;
 mod files;
 mod left;
+mod links;
 mod listings;
 mod own;
 mod ranks;

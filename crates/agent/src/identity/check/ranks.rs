@@ -228,6 +228,7 @@ impl Check {
                 let pattern = self.path_of(state, &file);
                 self.note_listing(state, &pattern)?;
             }
+            What::ReadLink(file) if !rank.is_wrapper(program) => self.note_link(state, rank, &file)?,
             What::Missed(kind, name) if program == rank.solver => rank.names.miss(kind, name),
             What::Failed(None, _) if self.must_be_watched() => return Err(self.refuse().unwatched()),
             What::Failed(Some(path), number) if !self.inputs.is_output(path.as_ref()) => {

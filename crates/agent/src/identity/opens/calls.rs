@@ -24,6 +24,7 @@ enum Form {
     /// A rename or a hard link.
     Move(At, At),
     Link(At),
+    ReadLink(At),
     /// It makes a folder, or removes anything.
     Name(At),
 }
@@ -44,6 +45,7 @@ const CALLS: &[(c_long, Form)] = &[
     (libc::SYS_renameat2, Form::Move(AT, (Some(2), 3))),
     (libc::SYS_linkat, Form::Move(AT, (Some(2), 3))),
     (libc::SYS_symlinkat, Form::Link((Some(1), 2))),
+    (libc::SYS_readlinkat, Form::ReadLink(AT)),
     (libc::SYS_mkdirat, Form::Name(AT)),
     (libc::SYS_unlinkat, Form::Name(AT)),
 ];
@@ -60,6 +62,7 @@ const OLDER_CALLS: &[(c_long, Form)] = &[
     (libc::SYS_renameat, Form::Move(AT, (Some(2), 3))),
     (libc::SYS_link, Form::Move(FIRST, (None, 1))),
     (libc::SYS_symlink, Form::Link((None, 1))),
+    (libc::SYS_readlink, Form::ReadLink(FIRST)),
     (libc::SYS_mkdir, Form::Name(FIRST)),
     (libc::SYS_rmdir, Form::Name(FIRST)),
     (libc::SYS_unlink, Form::Name(FIRST)),
@@ -133,6 +136,7 @@ pub enum Call {
     Write(Target, OldBytes),
     Move(Target, Target),
     Link(Target),
+    ReadLink(Target),
     Name(Target),
     List(Target),
 }
@@ -167,6 +171,7 @@ impl Call {
             Form::Write(at) => return Ok(Some(Self::Write(target(at)?, OldBytes::Drops))),
             Form::Move(from, to) => return Ok(Some(Self::Move(target(from)?, target(to)?))),
             Form::Link(at) => return Ok(Some(Self::Link(target(at)?))),
+            Form::ReadLink(at) => return Ok(Some(Self::ReadLink(target(at)?))),
             Form::Name(at) => return Ok(Some(Self::Name(target(at)?))),
         };
         Ok(Some(match flags & O_ACCMODE {

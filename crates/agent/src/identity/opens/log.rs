@@ -75,6 +75,8 @@ pub enum What {
     Freed(u64),
     /// The tracer could not look at a file or, with no path, at a call. With the number of the system's error.
     Failed(Option<OsString>, i32),
+    /// It has asked where this link leads. The real path is that of the link itself.
+    ReadLink(Named),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -125,6 +125,7 @@ impl Recorder {
             Call::Move(from, to) => (to, self.rename(from, to)),
             Call::Link(target) if target.reach.symlink_metadata().is_ok_and(|old| !old.is_symlink()) => return None,
             Call::Link(target) => (target, self.new_name(target).map(|real| real.map(What::Linked))),
+            Call::ReadLink(target) => (target, self.read_link(target)),
             // Python lists the folders that it imports from, so it tells of its other listings itself.
             Call::List(folder) if !self.pythons.contains(&self.program) => (folder, self.list(folder, "*".as_ref())),
             Call::List(_) | Call::Name(_) => return None,
@@ -210,6 +211,16 @@ impl Recorder {
         let real = real_path(&folder.reach).unwrap_or_else(|_| folder.path.clone()).join(pattern);
         let is_new = self.owners.may_be_users(&real) && self.is_new((self.program, "list", &path), stamp);
         Ok(is_new.then(|| What::Listed(named(&Target { path, ..folder.clone() }, real))))
+    }
+
+    fn read_link(&mut self, link: &Target) -> io::Result<Option<What>> {
+        // `realpath` tries each step of a path. A link in the root, such as `/scratch`, is the machine's.
+        if link.path.iter().count() <= 2 || !self.counts_looks_at(&link.path) || !link.reach.is_symlink() {
+            return Ok(None);
+        }
+        let (text, real) = (patiently(|| link.reach.read_link())?, real_name(link)?);
+        let is_new = self.owners.may_be_users(&real) && self.is_new((self.program, "link", &link.path), text);
+        Ok(is_new.then(|| What::ReadLink(named(link, real))))
     }
 
     /// Python seeks a module's cache before it reads the source, and then may not read that at all.
