@@ -21,3 +21,9 @@ The callback now takes the point itself too, and so JAX's own refusal holds. Nin
 - `--fit --tolerance` covered the truth at each estimated rung of a 12-qubit quench, and gave the same bits after kills. It ended short of its tolerance with no warning, and now gives one.
 - ADAPT's slopes and values were right at both ends, with noise, kills and a budget of 5 MiB. So were `PauliJob.connect` and `ask`, through kills of ranks and of the launcher.
 - Job files, host files, points and OpenQASM were each written again in 11 to 32 ways, as editors and other programs save them. None was misread. A `for` loop of OpenQASM 3 that chose qubits was refused with no line or cause, and now has both.
+
+## Several hosts
+
+Another model found that an `Objective` was refused there as another job. It pads the parameters and sets `takes_gates`, while the other hosts run the user's file.
+It now runs the job as it is where the options or `srun` name other hosts, and refuses to add gates. So ADAPT stays on one host. A padded file for the others would allow it, but every user would have to make one; that was not built.
+The test is `test_it_builds_again_on_several_hosts_*`.

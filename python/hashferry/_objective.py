@@ -36,6 +36,7 @@ class Objective:
 
     The arguments are those of `PauliJob`. With a `dir`, each of its launches has a folder there. Threads take turns.
     The `noise_factor` of a converted job has a slope of 0 here, and only `evaluate` takes another one.
+    On several hosts it runs the job as it is, since the others have that, and so takes no further gates.
     """
 
     builds: int
@@ -53,6 +54,9 @@ class Objective:
             raise
         if self._fields.get("gradient") is False:
             raise UsageError("the job has no gradient, and an `Objective` needs one")
+        self._shared_job = job if has_other_hosts(options) else None
+        if self._shared_job is not None and self._fields.get("errors") is False:
+            raise UsageError('on several hosts, an `Objective` needs the errors; take "errors": false out of the job')
         self._fields.pop("evaluate_at", None)
         self._takes_gates = isinstance(qubits := self._fields.get("qubits"), int) and qubits <= MOST_QUBITS
         self.builds = 0
@@ -190,6 +194,8 @@ class Objective:
         return in_blocks(gates) if any(self._fields.get(name) is not None for name in LIMITS) else gates
 
     def _joined(self, gates: list[Entry], at: Side) -> list[Entry]:
+        if self._shared_job is not None:
+            raise UsageError("an `Objective` on several hosts takes no further gates, since the others have its job")
         own = list(self._fields["gates"])
         if at not in ("start", "end"):
             raise BadCallError(f'at is "start" or "end", not {at!r}')
@@ -218,7 +224,12 @@ class Objective:
 
     def _start(self, gates: Any, point: Vector) -> None:
         self.close()
-        self._room, self._launched_gates = max(len(point) + SPARE_PARAMETERS, 2 * len(point)), gates
+        self._launched_gates = gates
+        if self._shared_job is not None:
+            self._room, self._job = len(point), MovingJob(self._shared_job, self._processes, **self._options)
+            self.builds += 1
+            return
+        self._room = max(len(point) + SPARE_PARAMETERS, 2 * len(point))
         # Without the errors there would be no growth. No replay asks for more than that.
         fields = {**self._fields, "gates": gates, "parameters": self._padded(point), "errors": True}
         fields["takes_gates"] = self._takes_gates
@@ -258,6 +269,14 @@ class Objective:
 
     def __exit__(self, *_: object) -> None:
         self.close()
+
+
+def has_other_hosts(options: Mapping[str, Any]) -> bool:
+    """Whether the options of a `PauliJob` name any, or `srun` does."""
+    given = {word.partition("=")[0] for word in options.get("options", ())}
+    is_alone = options.get("machines") is not None or "--machines" in given
+    is_step = os.environ.get("SLURM_STEP_NUM_TASKS", "1") != "1"
+    return bool(given & {"--hosts", "--hostfile"}) or (is_step and not is_alone)
 
 
 def terms_of(generator: Generator) -> list[Entry]:

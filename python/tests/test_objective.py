@@ -1,5 +1,7 @@
 """`hashferry.Objective`, held against state vectors."""
 
+import json
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -7,7 +9,7 @@ import pytest
 from scipy.optimize import minimize
 
 import hashferry
-from support import exact_value, kill_a_rank
+from support import claimed_port, exact_value, kill_a_rank
 
 
 def chain(qubits: int, layers: int, **fields: object) -> dict:
@@ -125,6 +127,27 @@ def test_it_starts_again_for_more_qubits_or_parameters_than_its_ranks_have_room_
         wanted = 0.25 * np.sin(0.5)
         assert energy.pool_slopes([generator("X0")] * 1100, at="end") == pytest.approx([wanted] * 1100, abs=1e-7)
         assert energy.value([2.0]) == pytest.approx(0.5 * np.cos(1))
+
+
+def test_it_builds_again_on_several_hosts_which_have_the_plain_job(monkeypatch: pytest.MonkeyPatch, tmp_path) -> None:
+    monkeypatch.setenv("HASHFERRY_SECRET", "a secret of the tests")
+    job = chain(6, 2, min_coefficient=1e-6)
+    (path := tmp_path / "job.json").write_text(json.dumps(job))
+    with claimed_port() as port:
+        cluster, far = ["--hosts=127.0.0.[31-32]", f"--port={port}"], np.array(job["parameters"]) + 0.7
+        solve = [hashferry.executable(), "solve", path, "-n2", "--points=-", f"--dir={tmp_path / 'state'}", *cluster]
+        options = {"dir": tmp_path / "state", "options": [*cluster, "--machine=0"]}
+        with subprocess.Popen([*solve, "--machine=1"], stdin=subprocess.DEVNULL) as other:
+            try:
+                with pytest.raises(hashferry.UsageError, match="needs the errors"):
+                    hashferry.Objective(job | {"errors": False}, 2, **options)
+                with hashferry.Objective(job, 2, **options) as energy:
+                    with pytest.raises(hashferry.UsageError, match="no further gates"):
+                        energy.add(generator("Y0"), at="end")
+                    assert energy.value(far) == pytest.approx(exact_value(job, far), abs=1e-4) and energy.builds == 2
+                assert other.wait() == 0
+            finally:
+                other.kill()
 
 
 def test_mistakes_are_named_and_change_nothing(tmp_path) -> None:
