@@ -489,11 +489,11 @@ def answer_before_its_commit(record: Record) -> None:
 
 
 @forges(43, "tenth")
-def third_of_the_evaluations_spent_waiting(record: Record) -> None:
-    end = of_kind(record.events, "stdout")[-1]
-    seconds = json.loads(end["line"])["seconds"]
-    since = end["time"] - (seconds["total"] - seconds["build"]) / 3
-    record.events.append({"kind": "asleep", "since": since, "time": end["time"]})
+def evaluations_wait_just_too_long(record: Record) -> None:
+    end = of_kind(record.events, "stdout")[-1]["time"]
+    _, seconds, _ = list(saving.phase_costs(record.events))[1]
+    record.events = [event for event in record.events if event["kind"] != "asleep"]
+    record.events.append({"kind": "asleep", "since": end - loss.allowance(seconds) - 0.1, "time": end})
 
 
 @forges(44, "estimates")

@@ -1,6 +1,7 @@
 """Hosts with little memory, or with different amounts. Each sees a `/proc/meminfo` of the trial's making."""
 
 import dataclasses
+import os
 import re
 from collections.abc import Iterable, Iterator, Sequence
 from random import Random
@@ -13,7 +14,7 @@ from record import COMMIT, RESUME, Event, logged, of_kind
 from shapes import Shape
 
 HOSTS, RANKS_A_HOST = 7, 6
-AGENT_BYTES = 16 << 20
+AGENT_BYTES = (12 << 20) + (256 << 10) * min(RANKS_A_HOST, len(os.sched_getaffinity(0))) + (3 << 10) * HOSTS
 NO_ROOM = re.compile("(too little memory to take over)")
 
 

@@ -317,7 +317,8 @@ def slow_replays(draw: Random, points: int = 2) -> Shape:
 
 
 def many_slow_replays(draw: Random) -> Shape:
-    return slow_replays(draw, 16)
+    """So many that the 3 s which the ranks may always wait are a small part of their time."""
+    return slow_replays(draw, 48)
 
 
 def sizeable(draw: Random) -> Shape:

@@ -223,14 +223,26 @@ def cut_power(fleet: ShelvedFleet) -> None:
         fleet.refill()
 
 
+def files_now_and_soon(folder: Path) -> list[Path]:
+    """`strace` takes whole names, and no folder."""
+    epoch, number = max(([*map(int, path.name.split("-")[1:])] for path in folder.glob("data-*")), default=[0, 0])
+    names = [f"data-{epoch + later}-{each}" for later in range(4) for each in range(number + 300)]
+    names += [path.name + ending for path in folder.iterdir() for ending in ("", ".new")]
+    return [folder, *(folder / name for name in names)]
+
+
 def fill_disk(fleet: ShelvedFleet) -> None:
-    """A small disk would be a tmpfs, which gets no shelves. So `strace` fails one agent's writes or syncs."""
+    """A small disk would be a tmpfs, which gets no shelves. So `strace` fails one agent's writes or syncs.
+
+    The agent also writes to memory that it shares with its ranks, and a full disk would not fail those writes.
+    """
     case = fleet.case
     victim, calls = case.random.choice(fleet.machines), case.random.choice([WRITES, WRITES, SYNCS])
+    files = files_now_and_soon(case.folder / f"state/machine-{victim}") if calls == WRITES else []
     case.recorder.add("fault", name=f"no space for {calls} on host {victim}")
     with (
         case.recorder.expecting(71, "a full disk", says=[rf"error: .*{address(victim)}.*state/.*No space left"]),
-        tampering([Process(fleet.launches[victim].launcher.pid, victim, None)], calls, "error=ENOSPC"),
+        tampering([Process(fleet.launches[victim].launcher.pid, victim, None)], calls, "error=ENOSPC", files),
     ):
         case.wait("the job's end", fleet.launches[0].has_ended)
         fleet.finish(75)

@@ -3,7 +3,7 @@
 import contextlib
 import subprocess
 import time
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 from launch import Process, proc_text
@@ -18,12 +18,12 @@ def is_traced(pid: int) -> bool:
 
 
 @contextlib.contextmanager
-def tampering(machine: list[Process], calls: str, how: str) -> Iterator[None]:
-    """Has `strace` delay or fail these calls of a machine's agent."""
+def tampering(machine: list[Process], calls: str, how: str, only: Iterable[Path] = ()) -> Iterator[None]:
+    """Has `strace` delay or fail these calls of a machine's agent, on any file or `only` on some."""
     agent = next(process.pid for process in machine if process.rank is None)
     # It lets go of a rank that the agent starts meanwhile, which needs a tracer of its own.
     command = f"strace -qq -o /dev/null -f -b execve -p {agent} -e trace={calls} -e inject={calls}:{how}"
-    with subprocess.Popen(command.split()) as tracer:
+    with subprocess.Popen([*command.split(), *(f"--trace-path={path}" for path in only)]) as tracer:
         try:
             while tracer.poll() is None and not is_traced(agent):
                 time.sleep(0.01)
