@@ -567,3 +567,21 @@ One launcher ended needlessly after a cleaner, which is a known bug too. [Some p
 | sudden long steps in `pace_tests.rs` | Nothing was asked about a waiver. | Steps of 9 s must bring none. |
 
 The product passed all three unchanged.
+
+## Seed 25786, on the code of `945eb5a1`
+
+179 of 184 trials passed in 1,972 s, with 2,400 faults, and 809 of 810 forgeries were caught. No answer was wrong, and no commit was undone. The seed was drawn beforehand, and this was its first run.
+It had release programs and `--lanes 4 --seconds 120`, on 8 cores of a busy machine with 32. The load was 26 to 844, with a median of 88. For much of the time, one to three storms ran on the same cores.
+
+| trial | what it showed | whose fault, and why |
+| --- | --- | --- |
+| `shelved_flips` | A host said that a data file `was cut short while in use`, and restarted the job. Nobody had touched that file. A bit that had just been flipped was never reported. | **The product's.** A hole took the byte by which a store sees a truncation. Mended in `aca98b07`. |
+| `uneven` | Hosts that should have lacked the room for one rank ran the job. | The check's. It set 16 MiB aside for an agent, and the manual now gives 12 MiB, 256 KiB a router and 3 KiB a machine. With that rule the same seed passes, with the same margin of half a rank. |
+| `shelved_full` | One of 17 full disks ended the job with 1, and named no path. | The check's. `strace` failed every `pwrite` of an agent, and two of those go to memory that it shares with its ranks. The messages were those of the two. It now fails only writes to the host's folder, and the same seed passes 34 such faults. |
+| `tenth` | No statement was broken, but a forgery passed. | The check's. The evaluations now took 7.8 s, so a third of them was within the tenth and 3 s that are allowed. The trial has 49 points for 17, and the forgery passes the limit by 0.1 s. |
+| `named_ailments` | A drain paused the answers for 2.08 s, and the limit is 2. | Probably the machine's. The load was 609 to 844, and a search for the first fault ran on the same cores. The restart alone took 1.3 s. The limit stays. |
+
+Thirty builds of the first job, with one flip each, all reported their flips. So the cause was found by reading, from one record: no commit had come for 0.54 s before the message.
+Storms would have passed it, since they excuse restarts. They now flag that message.
+
+The first new forgery of `tenth` took its length from the judge's own allowance. A second model pointed out that a loosened judge would then pass unseen, so it now has the manual's rule written out.

@@ -493,7 +493,8 @@ def evaluations_wait_just_too_long(record: Record) -> None:
     end = of_kind(record.events, "stdout")[-1]["time"]
     _, seconds, _ = list(saving.phase_costs(record.events))[1]
     record.events = [event for event in record.events if event["kind"] != "asleep"]
-    record.events.append({"kind": "asleep", "since": end - loss.allowance(seconds) - 0.1, "time": end})
+    # The manual's rule is written out, so that a judge which allows more is caught.
+    record.events.append({"kind": "asleep", "since": end - seconds / 10 - 3.1, "time": end})
 
 
 @forges(44, "estimates")

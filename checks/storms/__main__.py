@@ -16,6 +16,7 @@ import calm
 import faults
 import gaps
 import joins
+import objective
 import twins
 from hosts import shell
 from judge import Judge
@@ -24,8 +25,9 @@ from scraper import keep_scraping
 from setting import Stuck
 from trial import Trial
 
-SHORT_JOBS = {"calm": calm.check, "twins": twins.check}
-NEWS = ["takes the place", "has joined the job, which", "goes on after"]
+SHORT_JOBS = {"calm": calm.check, "twins": twins.check, "objective": objective.check}
+NEWS = ["takes the place", "has joined the job, which", "for more hosts", "goes on after"]
+NEWS += ["parity covers", "is catching up"]
 
 
 def storm(trial: Trial, seconds: float) -> None:
@@ -96,7 +98,7 @@ def within_namespaces(options: argparse.Namespace, folder: Path) -> int:
     if check := SHORT_JOBS.get(options.name.split("-")[0].split("+")[0]):
         binaries = [options.binary, options.trusted, options.released]
         count, found = calm.run(check, options.name, binaries, folder, options.seconds)
-        summary: dict[str, object] = {"jobs": count, "seen": twins.SEEN}
+        summary: dict[str, object] = {"jobs": count, "seen": twins.SEEN + objective.SEEN}
     else:
         summary, found = perform(options, folder)
     print(json.dumps({"name": options.name, "build": options.binary.parent.name, "found": found[:8], **summary}))

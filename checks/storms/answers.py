@@ -10,6 +10,16 @@ COUNTS = ("terms", "pairs", "contributions", "steps", "result")
 NUMBERS = ("value", "adjoint", "gradient", "term_values", "weights")
 
 
+def misestimates(got: Answer) -> Iterator[str]:
+    """A verdict says whether there is an estimate, and no estimate passes the bound."""
+    for each in got.get("evaluations", [got] * ("value" in got)):
+        verdict, estimate = each.get("verdict"), each.get("value_estimated_error")
+        if verdict not in (("strayed", "not_converged") if estimate is None else ("exact", "estimated")):
+            yield f"{estimate} under the verdict {verdict}"
+        elif estimate is not None and not 0 <= estimate <= each["value_error"]:
+            yield f"{estimate} under a bound of {each['value_error']}"
+
+
 def differences(job: Job, got: Answer, right: Answer, scale: float = 0) -> Iterator[str]:
     norm = sum(abs(term["coefficient"]) for term in job.get("observable", []))
     for name in (name for name in (*COUNTS, *NUMBERS) if name in right):

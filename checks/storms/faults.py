@@ -9,9 +9,9 @@ from collections.abc import Callable, Iterator
 from random import Random
 from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM
 
-from hosts import send, shell
+from hosts import Launcher, Record, send, shell
 from setting import Stuck
-from trial import Trial
+from trial import PATIENCE_S, Trial
 
 Fault = Callable[[Trial, int, Random], None]
 CUES = [r"is catching up", r"take over", r"resumed from|started", r"restart \d", r"committed round|count saved"]
@@ -253,6 +253,22 @@ def resize(trial: Trial, host: int, draw: Random) -> None:
         trial.record.add("resize", processes=trial.processes)
 
 
+def refuse_resize(trial: Trial, host: int, draw: Random) -> None:
+    """A pairing belongs to one P. Every host must refuse another, and leave its folder fit to resume."""
+    draw.choice([stop_all, power_all])(trial, host, draw)
+    if not trial.has_finished():
+        trial.processes, trial.is_resized = trial.processes + 1, True
+        aside = Record(trial.folder / "refusal.jsonl")
+        launchers = [Launcher(trial.command(each), trial.folder, aside, each, lambda _: None) for each in trial.hosts]
+        trial.processes, trial.is_resized = trial.processes - 1, False
+        deadline = time.time() + PATIENCE_S
+        for launcher in launchers:
+            launcher.thread.join(max(0, deadline - time.time()))
+            launcher.kill()
+        lines = [event["line"] for event in aside.events if "line" in event]
+        trial.record.add("refusal", statuses=[each.process.returncode for each in launchers], lines=lines)
+
+
 def lengthen(trial: Trial, host: int, draw: Random) -> None:
     """A launch on a longer list. The added hosts get their copies only behind the job."""
     draw.choice([stop_all, power_all])(trial, host, draw)
@@ -275,10 +291,11 @@ def upgrade(trial: Trial, host: int, draw: Random) -> None:
 ANYWHERE: list[Fault] = [kill_rank, kill_rank, pause_rank, jitter, kill_host, power, power, freeze]
 OF_A_CLUSTER: list[Fault] = [cut, cut, flap, stutter, lossy, reset]
 OF_A_DISK: list[Fault] = [hang_disk, fill_disk]
+OF_ALL: list[Fault] = [power_all, stop_all, resize, refuse_resize, lengthen, upgrade]
 
 
 def apply(trial: Trial, fault: Fault, host: int, draw: Random) -> None:
-    hosts = set(trial.hosts) if fault in (power_all, stop_all, resize, lengthen, upgrade) else {host}
+    hosts = set(trial.hosts) if fault in OF_ALL else {host}
     if (trial.has_finished() and fault is not upgrade) or host not in trial.hosts:
         return
     trial.away |= hosts
@@ -325,6 +342,9 @@ def strike(trial: Trial) -> None:
         if trial.wait(has_resumed, 20) and not trial.is_shared:
             apply(trial, wipe, draw.choice(trial.hosts), draw)
         trial.settle()
+    elif {"own_pairs", "resize"} <= set(trial.tags) and roll > 0.6 and trial.has_committed():
+        trial.settle()
+        apply(trial, refuse_resize, host, draw)
     elif trial.racks and roll > 0.6:
         trial.settle()
         cue(trial, draw, "parity covers", 25 * trial.has_parity)
@@ -344,14 +364,15 @@ def strike(trial: Trial) -> None:
         if roll < 0.6:
             cue(trial, draw, draw.choice([CUES[2], "to move|to give it|take over"]), 25)
             apply(trial, draw.choice([power_all, power_all, power, kill_rank]), draw.randrange(trial.count), draw)
-    elif roll < 0.2 and trial.count > 2 and not trial.is_shared:
+    elif roll < (0.7 if "behind" in trial.tags else 0.2) and trial.count > 2 and not trial.is_shared:
         trial.settle()
         if trial.has_finished():
             return
         apply(trial, draw.choice([wipe, wipe, damage, drain]), host, draw)
         with slow_link(host, draw.choice(["20mbit", "100mbit", "10gbit"])):
             cue(trial, draw, draw.choice([CUES[0], CUES[0], CUES[2]]), 10)
-            apply(trial, draw.choice([*mild, power_all, power_all]), draw.choice([host, host - 1]) % trial.count, draw)
+            during = [*mild, power_all, power_all, *[resize] * 12 * ("behind" in trial.tags and trial.may_resize)]
+            apply(trial, draw.choice(during), draw.choice([host, host - 1]) % trial.count, draw)
         trial.settle()
     elif roll < 0.4:
         whole: list[Fault] = [power_all, power_all, stop_all, *[resize] * 3 * trial.may_resize]

@@ -6,10 +6,10 @@ from collections.abc import Iterator
 from random import Random
 from signal import SIGCONT
 
-from faults import both_ways, filtered, full_disk
+from faults import both_ways, filtered, full_disk, slow_link
 from hosts import send
 from scraper import seems_present
-from trial import Trial
+from trial import PATIENCE_S, Trial
 
 # The manual's 10 s and one evaluation, with room for a crowded machine.
 MOST_GAP_S = 15
@@ -40,9 +40,45 @@ def lasting(trial: Trial, name: str, host: int, draw: Random) -> Iterator[None]:
         yield
 
 
+def note_gap(trial: Trial, name: str, host: int, seen: int, start: float) -> None:
+    times = [it["time"] + trial.record.start for it in trial.since(seen) if it["kind"] == "answer"]
+    gap = max(b - a for a, b in zip([start, *times], [*times, time.time()], strict=True))
+    trial.record.add("gap", name=name, host=host, seconds=round(gap, 1), is_long=gap > MOST_GAP_S)
+
+
+def catch_up(trial: Trial, draw: Random) -> None:
+    """A host returns empty, or another joins. Its link is so slow that a job which waited for it would show a gap."""
+    host = draw.choice(trial.workers()[trial.way == "pipe" :])
+    held_bytes = sum(512 * path.stat().st_blocks for path in trial.disk(host).path.glob("state/*/data*"))
+    name = draw.choice(["replaced at once", "returns empty", *["joins"] * 2 * ("join" in trial.tags)])
+    trial.record.add("fault", name=f"lasting: {name}", hosts=[host])
+    seen, start = len(trial.record.events), time.time()
+    if name == "joins":
+        newcomer = trial.add_host("--join-as worker")
+    else:
+        trial.away.add(newcomer := host)
+        trial.launchers[host].kill()
+        trial.disk(host).wipe()
+        if name == "returns empty":
+            trial.wait(trial.logs("resumed from"), PATIENCE_S)
+    with slow_link(newcomer, f"{max(8 * held_bytes // (2 * MOST_GAP_S), 400_000)}bit"):
+        trial.away.discard(newcomer)
+        trial.start([newcomer])
+        trial.wait(trial.launchers[newcomer].ranks, 1.5 * MOST_GAP_S)
+        if "metrics" in trial.tags and name != "joins":
+            odd = [f"{each} hides it" for each in seems_present(trial, host)]
+            trial.record.add("page", host=host, odd=odd * (not trial.launchers[host].ranks()))
+    trial.wait(trial.launchers[newcomer].ranks, PATIENCE_S)
+    trial.await_progress()
+    note_gap(trial, name, newcomer, seen, start)
+    trial.record.add("healed", name=f"lasting: {name}", hosts=[host])
+
+
 def strike(trial: Trial) -> None:
     draw = Random(trial.draw.random())
     trial.settle()
+    if "behind" in trial.tags:
+        return catch_up(trial, draw)
     name = draw.choice(
         ["one link", "one link", "frozen", "cut off", *["full, then cut from the heir"] * (trial.count > 3)]
     )
@@ -59,9 +95,7 @@ def strike(trial: Trial) -> None:
             ),
             45,
         )
-        times = [it["time"] + trial.record.start for it in trial.since(seen) if it["kind"] == "answer"]
-        gap = max(b - a for a, b in zip([start, *times], [*times, time.time()], strict=True))
-        trial.record.add("gap", name=name, host=host, seconds=round(gap, 1), is_long=gap > MOST_GAP_S)
+        note_gap(trial, name, host, seen, start)
         if "metrics" in trial.tags and name in ("frozen", "cut off"):
             trial.record.add("page", host=host, odd=[f"{each} hides it" for each in seems_present(trial, host)])
     trial.record.add("healed", name=f"lasting: {name}", hosts=[host])

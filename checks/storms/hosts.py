@@ -124,6 +124,9 @@ class Launcher:
         status = self.process.wait()
         self.record.add("exit", host=self.host, life=self.life, status=status, is_killed=self.is_killed)
 
+    def processes(self) -> int:
+        return int(self.command.split(" -n ")[1].split()[0])
+
     def has_ended(self) -> bool:
         return not self.thread.is_alive()
 

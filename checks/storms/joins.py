@@ -9,7 +9,7 @@ import faults
 from faults import ANYWHERE, OF_A_CLUSTER, OF_A_DISK, apply, both_ways, cue, filtered
 from hosts import send
 from setting import Stuck
-from trial import PROGRESS, Trial
+from trial import PATIENCE_S, PROGRESS, Trial
 
 MOST_HOSTS = 7
 CUES = ["is catching up", "takes the place|has joined", "resumed from", "committed round|count saved"]
@@ -88,14 +88,54 @@ def raise_ghosts(trial: Trial, draw: Random) -> None:
         trial.record.add("healed", name="lasting: ghost", hosts=[ghost])
 
 
+def give_room(trial: Trial, draw: Random) -> None:
+    """Adds hosts while the job says that it waits for more, with faults as it waits and as they come."""
+    seen = 0
+    while not (trial.has_committed() or trial.has_finished()):
+
+        def waits(seen: int = seen) -> bool:
+            return any("for more hosts" in event.get("line", "") for event in trial.since(seen))
+
+        if not trial.wait(lambda: waits() or trial.has_committed(), PATIENCE_S):
+            raise Stuck("the job neither fits nor says that it waits for hosts")
+        if trial.has_committed() or trial.has_finished():
+            return
+        if len(trial.hosts) == trial.processes:
+            raise Stuck("the job lacks memory with a host for each rank")
+        if draw.random() < 0.5:
+            apply(trial, draw.choice([*ANYWHERE, faults.power_all]), draw.choice(trial.hosts), draw)
+        seen = len(trial.record.events)
+        join(trial, "--join-as worker", draw, is_awaited=False)
+
+
+def use_spare(trial: Trial, draw: Random) -> None:
+    """A spare joins. It must then stand in for any host, even for one of two, and give the ranks back."""
+    if not trial.joined_spares:
+        trial.joined_spares, has_joined = 1, trial.logs("has joined the job")
+        join(trial, "--join-as spare", draw, is_awaited=False)
+        if not trial.wait(has_joined, PATIENCE_S):
+            raise Stuck("the spare is not taken in")
+        trial.wait(lambda: False, 3)
+        trial.settle()
+    spare = trial.hosts[-1]
+    with lost(trial, draw.choice(trial.workers()), draw):
+        if not trial.wait(lambda: trial.launchers[spare].ranks(), PATIENCE_S):
+            raise Stuck("the spare gets no ranks")
+        trial.await_progress()
+
+
 def strike(trial: Trial) -> None:
     draw = Random(trial.draw.random())
+    if "cramped" in trial.tags:
+        give_room(trial, draw)
     trial.settle()
     if trial.has_finished():
         return
     # Each has its place by now.
     trial.roles, roll = dict.fromkeys(trial.roles, ""), draw.random()
-    if roll > 0.85 and len(trial.hosts) > 2 and trial.mode == "points":
+    if "spare" in trial.tags and roll < 0.72:
+        use_spare(trial, draw)
+    elif roll > 0.85 and "spare" not in trial.tags and len(trial.hosts) > 2 and trial.mode == "points":
         raise_ghosts(trial, draw)
     elif roll < 0.3 and len(trial.hosts) < MOST_HOSTS:
         join(trial, draw.choice(["", "--join-as worker"]), draw, is_awaited=True)
@@ -108,4 +148,7 @@ def strike(trial: Trial) -> None:
         whole: list[faults.Fault] = [faults.power_all, faults.stop_all, *[faults.resize] * trial.may_resize]
         apply(trial, draw.choice(whole), draw.choice(trial.hosts), draw)
     trial.revive()
+    if "resize" in trial.tags and trial.mode != "solver" and draw.random() < 0.6:
+        trial.settle()
+        apply(trial, faults.resize, draw.choice(trial.hosts), draw)
     trial.await_progress()

@@ -8,7 +8,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import jobs
-from answers import Answer, differences
+from answers import Answer, differences, misestimates
 from hosts import Event
 from progress import losses
 from setting import Stuck
@@ -16,7 +16,7 @@ from trial import Trial
 
 ALARM = re.compile(
     r"panicked|crashed|deadlocked|SIG(SEGV|ABRT|BUS)|undone|their checksums|exited with|builds again|damaged in memory"
-    r"|gave damaged bytes"
+    r"|gave damaged bytes|was cut short"
 )
 
 
@@ -75,6 +75,7 @@ class Judge:
             f"WRONG [{build}, {index}]: {what}"
             for what in differences(self.trial.job, got, self.reference(build)[index])
         )
+        yield from (f"ESTIMATE {what}" for what in misestimates(got) if self.trial.job.get("estimate"))
         if sizes:
             self.to_the_bit += 1
             for processes in sizes:
@@ -174,6 +175,8 @@ class Judge:
             yield f"UNANSWERED {event}"
         elif kind == "page" and event["odd"]:
             yield f"METRICS {event}"
+        elif kind == "refusal" and set(event["statuses"]) != {2}:
+            yield f"STATUS {event}"
         elif kind == "gap" and event["is_long"]:
             yield f"GAP {event}"
         elif kind == "peak" and event["share"] > 1:

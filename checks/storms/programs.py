@@ -55,10 +55,12 @@ class Hoard:
 class Example:
     """A solver of `examples/cpp`, at the least of a few budgets that an undisturbed run keeps."""
 
-    def __init__(self, draw: Random, name: str, processes: int) -> None:
+    def __init__(self, draw: Random, name: str, processes: int, is_large: bool) -> None:
         self.name, self.processes = name, processes
         angles = [draw.uniform(0.1, 0.3), draw.uniform(0.2, 0.4)] * (name != "own_index")
         sizes = [draw.randint(3, 7), draw.randint(6, 12 if angles else 8), *angles, draw.choice([5e-4, 2e-4, 1e-4]), 50]
+        if is_large and angles:
+            sizes = [8, 15, draw.uniform(0.08, 0.1), draw.uniform(0.26, 0.3), 3e-5, 25]
         self.arguments = [str(each) for each in sizes]
 
     def run(self, program: str, words: str) -> dict[str, Any]:

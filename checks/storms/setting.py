@@ -1,6 +1,8 @@
 """What a trial's name fixes: the job, its lines, the hosts and their disks and network."""
 
 import json
+import math
+import os
 import re
 import shutil
 import subprocess
@@ -14,6 +16,7 @@ from programs import EXAMPLES, LANGUAGES, Example, Hoard
 PACES = ["", "", "", "--commit-every 7", "--commit-every 40", "--commit-interval 1s"]
 # Under either, ranks share no boxes with their router.
 LIMITS = ["--fsize=300000000", "--as=4000000000"]
+AGENT_BYTES = 20 << 20
 
 
 class Stuck(Exception):
@@ -28,6 +31,7 @@ class Setting:
         is_wide = "wide" in self.tags
         self.count = draw.choice([5, 9, 17, 24] if is_wide else [1, 2, 3, 3, 4, 5, 5, 6, 7, 8])
         self.count = next((int(tag[1:]) for tag in self.tags if re.fullmatch(r"h\d+", tag)), self.count)
+        self.count = max(self.count, 3 * ("behind" in self.tags))
         # Beyond 64 machines, routers relay. One launcher acts as all of them, on one disk.
         self.machines = draw.choice([33, 65, 67, 81, 101]) if "many" in self.tags else 0
         self.count, is_wide = (1, True) if self.machines else (self.count, is_wide)
@@ -49,7 +53,7 @@ class Setting:
         self.is_local, self.has_parity, self.builders = "local" in self.tags, "parity" in self.tags, 1
         # Lines come through a pipe to the first host, from a file that every host has, or from clients.
         self.way = next((tag for tag in self.tags if tag in ("serve", "file")), "pipe")
-        self.budgets = dict[tuple[bool, int], int]()
+        self.budgets, self.host_bytes = dict[tuple[bool, int], int](), math.inf
         self.points, self.builds, self.steps = list[list[float]](), list[list[float]](), list[list[jobs.Job]]()
         self.other_gates = list[jobs.Job]()
         self.specialise()
@@ -78,6 +82,7 @@ class Setting:
         if "gaps" in self.tags:
             self.count, self.is_shared, self.timeout_s, self.binary = draw.choice([3, 4, 5, 7]), False, 30, new
             self.mode, self.terms, self.build_share, self.processes = "points", 10_000, 0, draw.choice([7, 8, 13])
+            self.terms = 250_000 if "behind" in self.tags else self.terms
         if {"estimate", "gates"} & set(self.tags):
             self.binary, self.build_share = new, max(self.build_share, 0.1 * ("gates" in self.tags))
             self.terms = min(self.terms, 100_000) if self.mode == "points" else self.terms
@@ -101,7 +106,10 @@ class Setting:
             self.program: Hoard | Example = Hoard(draw, language, self.processes, "spill" in self.tags)
             if "example" in self.tags:
                 self.processes = 9 if "join" in self.tags else draw.choice(self.choices[:7])
-                self.program = Example(draw, self.pick(EXAMPLES), self.processes)
+                self.program = Example(draw, self.pick(EXAMPLES), self.processes, "large" in self.tags)
+                # On more cores it would end before a host has joined or caught up.
+                core = draw.choice(sorted(os.sched_getaffinity(0)))
+                self.wrapper += ["taskset", "-c", str(core)] * ("large" in self.tags)
             self.mpi_machines = draw.randint(1, self.processes)
         if "join" in self.tags:
             self.count = self.count if self.racks else draw.choice([1, 2, 3, 3, 3, 4, 5, 5])
@@ -109,7 +117,14 @@ class Setting:
             self.way, self.is_shared = "serve" if self.mode in ("points", "grow") else "pipe", draw.random() < 0.1
             self.is_shared &= not self.has_parity
             self.processes = draw.choice(self.choices) if self.mode != "solver" else self.processes
-            self.timeout_s, self.rest_s = 5, self.rest_s * 2
+            self.timeout_s, self.rest_s = 30 if "gaps" in self.tags else 5, self.rest_s * 2
+        if "behind" in self.tags:
+            self.count, self.is_shared, self.binary = max(3, self.count), False, new
+        if "spare" in self.tags:
+            self.count, self.is_shared = draw.choice([2, 3, 4]), False
+        if "cramped" in self.tags:
+            self.count, self.is_shared, self.is_tight, self.may_resize = draw.choice([1, 2, 3]), False, False, False
+            self.terms, self.build_share, self.processes = 1_500_000, 0, 12
 
     def name_of(self, host: int) -> str:
         """Under `listen`, a host is called by an address and a port that lead to others, as a container is."""
@@ -191,6 +206,16 @@ class Setting:
         if self.is_local:
             Path("/proc/sys/net/ipv4/tcp_wmem").write_text("4096 16384 65536")
             slow_network(48)
+        if "cramped" in self.tags:
+            # Twice the hosts, or three for one, have the room.
+            ranks = self.processes // max(3, 2 * self.count)
+            self.host_bytes = int(((ranks + 0.2) * self.planned("peak_rss_bytes") + AGENT_BYTES) * 32 / 31)
+            kib = self.host_bytes >> 10
+            (self.folder / "meminfo").write_text(f"MemTotal: {kib} kB\nMemAvailable: {kib} kB\n")
+            # A launcher's own mounts must not keep another host's disk mounted through a power cut.
+            shell("mount --make-rshared /")
+            script = 'mount --bind meminfo /proc/meminfo && exec "$@"'
+            self.wrapper = ["unshare", "-m", "--propagation=slave", "sh", "-c", script, "-"]
         if self.has_parity:
             room_bytes = int(self.planned("disk_bytes") * self.draw.choice([1.7, 2.5, 4]))
             # The old P's state stays beside the new one's.

@@ -1,5 +1,6 @@
 """A running job: its launchers and clients, and the ways to wait for it."""
 
+import itertools
 import json
 import os
 import re
@@ -32,7 +33,7 @@ class Trial(Setting):
         self.committed = 0
         # The present hosts, those that are lost for now, and the options of those that are started with `--join`.
         self.hosts, self.gone, self.roles = list(range(self.count)), set[int](), dict[int, str]()
-        self.newest_host = self.count - 1
+        self.newest_host, self.joined_spares = self.count - 1, 0
 
     def start_clients(self) -> None:
         for number in range(self.draw.choice([1, 2, 3]) * (self.way == "serve")):
@@ -45,7 +46,10 @@ class Trial(Setting):
         while not self.is_over:
             time.sleep(1)
             for launcher in list(self.launchers.values()):
-                peak = max(map(peak_bytes, launcher.ranks()), default=0)
+                peaks = list(map(peak_bytes, launcher.ranks()))
+                if (share := sum(peaks) / self.host_bytes) > worst:
+                    self.record.add("peak", share=(worst := share), bytes=sum(peaks), life=launcher.life)
+                peak = max(peaks, default=0)
                 if (given := re.search(r"--memory (\d+)", launcher.command)) and peak / int(given[1]) > worst:
                     worst = peak / int(given[1])
                     self.record.add("peak", share=worst, bytes=peak, life=launcher.life)
@@ -73,6 +77,7 @@ class Trial(Setting):
             words += f" --hostfile hosts --machine {host}"
         words += " --port 22000 --secret-file secret" * (has_list or self.way == "serve")
         words += f" --listen 127.0.0.{host + 1}:23000" * ("listen" in self.tags)
+        words += " --wait-for-hosts 5min" * ("cramped" in self.tags)
         words += f" --metrics 127.0.0.{host + 1}:9464" * ("metrics" in self.tags)
         program = ["--", *self.program.command] if self.mode == "solver" else []
         return [*self.wrapper, str(self.binary), *words.split(), *program]
@@ -167,7 +172,14 @@ class Trial(Setting):
             raise Stuck(f"no progress for {PATIENCE_S} s with no fault")
 
     def idle_hosts(self) -> list[int]:
-        return [host for host in self.hosts[: len(self.hosts) - self.spares] if not self.launchers[host].ranks()]
+        return [host for host in self.workers() if not self.launchers[host].ranks()]
+
+    def workers(self) -> list[int]:
+        return self.hosts[: len(self.hosts) - self.spares - self.joined_spares]
+
+    def has_committed(self) -> bool:
+        events = itertools.takewhile(lambda event: event["kind"] != "anew", reversed(self.since(0)))
+        return any(event["kind"] == "log" and "committed round" in event["line"] for event in events)
 
     def settle(self) -> None:
         """Waits until every host runs ranks again, so that the job can afford to lose a disk."""
@@ -176,7 +188,7 @@ class Trial(Setting):
                 self.await_progress()
                 if not self.idle_hosts() or self.has_finished():
                     return
-            elif len(idle := self.idle_hosts()) < len(self.hosts) - self.spares:
+            elif len(idle := self.idle_hosts()) < len(self.workers()):
                 self.record.add("fault", name="restart idle hosts", hosts=idle)
                 for host in idle:
                     self.launchers[host].kill()
@@ -203,5 +215,5 @@ class Trial(Setting):
             disk.wipe()
         self.steps_answered, self.is_ending, self.is_resized, self.committed = 0, False, False, 0
         self.launchers.clear()
-        self.hosts, self.roles = list(range(self.count)), {}
+        self.hosts, self.roles, self.joined_spares = list(range(self.count)), {}, 0
         self.start(self.hosts)

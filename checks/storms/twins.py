@@ -23,7 +23,8 @@ def check(name: str, new: Path, trusted: Path, released: Path, folder: Path) -> 
         pass
     job = with_estimate(name, job)
     (folder / f"{name}.json").write_text(json.dumps(job))
-    right = jobs.run(trusted, "solve JOB -n 1 --no-commit", jobs.plain(job), folder)
+    right = jobs.run(trusted, "solve JOB -n 1 --no-commit --memory 200MiB", jobs.plain(job), folder)
+    # A point that is propagated afresh can have a hundred times the terms of the first.
     if right.returncode:
         return
     machines = draw.choice([1, 1, 3, 4])
