@@ -21,6 +21,8 @@ Event = dict[str, Any]
 SHARES = [0.5, 0.9, 1.0]
 # Machines are the same processes in the trace, from 1.
 JOB = 0
+# The exchanges that only evaluations have.
+REPLAYS = ("forward", "backward", "both ways")
 
 
 @dataclass
@@ -73,7 +75,7 @@ def read_phases(events: list[Event], machines: list[int]) -> dict[str, list[Step
     phases: dict[str, list[Step]] = defaultdict(list)
     phase = "start"
     for event in (event for event in events if event["pid"] == JOB and event["ph"] == "X"):
-        if event["name"] in ("forward", "backward", "both ways"):
+        if event["name"] in REPLAYS:
             phase = "evaluations"
         elif phase != "evaluations":
             phase = event["args"]["task"] or phase
