@@ -37,6 +37,8 @@ class Timing(NamedTuple):
     terms: int
     seconds: list[float]
     memory_bytes: int
+    # The part of monoprop's build that it could leave out, for slower gradients.
+    paring_seconds: float = 0
 
 
 def hubbard_quench(side: int, steps: int, max_length: int, min_coefficient: float) -> Job:
@@ -115,10 +117,12 @@ def with_monoprop(job: Job, feature: str, steps: int) -> Timing:
     circuit = monoprop.Circuit(step, job["qubits"], job["parameters"], job.get("initial_state", []))
     peer = new_propagator()
 
-    laps, gradient = [time.perf_counter()], []
+    laps, gradient, paring_seconds = [time.perf_counter()], [], 0.0
     if feature == "gradient":
         peer.build_graph(circuit)
+        built = time.perf_counter()
         evaluate = peer.expectation_value_and_gradient_functional(pare_threshold=0.0)
+        paring_seconds = time.perf_counter() - built
         # The first evaluation is slower than the rest, so it is not the one that counts.
         for _ in range(2):
             laps.append(time.perf_counter())
@@ -132,7 +136,7 @@ def with_monoprop(job: Job, feature: str, steps: int) -> Timing:
     seconds = [end - start for start, end in itertools.pairwise([*laps, time.perf_counter()])]
     del seconds[1:-1]
     memory_bytes = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss << 10
-    return Timing(value, list(map(float, gradient)), peer.size(), seconds, memory_bytes)
+    return Timing(value, list(map(float, gradient)), peer.size(), seconds, memory_bytes, paring_seconds)
 
 
 def named_job(name: str, binary: str, seed: int) -> Job:
