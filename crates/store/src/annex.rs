@@ -24,7 +24,7 @@ pub fn extend_annex(cut: &mut Cut, kept_bytes: u64, bytes: &[u8]) {
 /// That of one rank, at the commit that an attempt goes on from.
 pub struct Annex {
     pub rank: u32,
-    extents: Vec<Extent>,
+    extents: Box<[Extent]>,
 }
 
 impl Annex {

@@ -15,6 +15,9 @@ pub fn piece_bytes(all_bytes: u64) -> usize {
 /// The index is written once so much has gathered. That names some 700 blocks.
 pub const INDEX_WRITE_BYTES: usize = 12 << 10;
 
+/// A cut that adds or removes streams packs its rank's list, if that has at most so many for each edit.
+pub const PACKED_STREAMS_PER_EDIT: usize = 16;
+
 /// Unsynced data past this is flushed before its cut is whole, so that the disk works while ranks still send.
 pub const EARLY_FLUSH_BYTES: u64 = 16 << 20;
 

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::disk::{Folder, NamedFile};
 use super::format::{Chain, Label};
 use super::holes::total_bytes;
+use super::names::{self, ByName};
 use super::record::Epoch;
 
 /// Names a data file within its folder.
@@ -235,8 +236,8 @@ impl Extent {
     }
 }
 
-/// One rank's state. No stream is empty.
-pub type Streams = BTreeMap<String, Vec<Extent>>;
+/// One rank's state. No stream is empty. Copies share no extents, since [holes](crate::holes) count the references to a file.
+pub type Streams = ByName<Box<[Extent]>>;
 
 pub fn length(extents: &[Extent]) -> u64 {
     extents.iter().map(Extent::bytes).sum()
@@ -250,7 +251,7 @@ pub fn read_all(extents: &[Extent]) -> io::Result<Vec<u8>> {
     Ok(bytes)
 }
 
-pub fn lengths(streams: &Streams) -> BTreeMap<String, u64> {
+pub fn lengths(streams: &Streams) -> ByName<u64> {
     streams.iter().map(|(name, extents)| (name.clone(), length(extents))).collect()
 }
 
@@ -303,10 +304,10 @@ pub fn slice(extents: &[Extent], range: Range<u64>) -> Vec<Extent> {
 
 /// Applies a cut, whose appended bytes lie in `appended`, each edit's in extents of its own.
 pub fn apply(streams: &mut Streams, cut: Cut, appended: Vec<Extent>) {
-    let mut appended = appended.into_iter();
+    let (mut appended, count) = (appended.into_iter(), streams.len());
     for edits in cut.edits.chunk_by(|a, b| a.stream == b.stream) {
-        let (stream, mut extents) = (&edits[0].stream, Vec::new());
-        let old = streams.remove(stream).unwrap_or_default();
+        let (stream, mut extents) = (edits[0].stream.as_str(), Vec::new());
+        let old = streams.get(stream).map_or(&[][..], |old| old);
         let mut starts = vec![0];
         old.iter().for_each(|extent| starts.push(starts[starts.len() - 1] + extent.bytes()));
         for Edit { keep, append_bytes, .. } in edits {
@@ -321,10 +322,9 @@ pub fn apply(streams: &mut Streams, cut: Cut, appended: Vec<Extent>) {
                 extents.push(extent);
             }
         }
-        if !extents.is_empty() {
-            // Most streams have one, and a machine has thousands of streams.
-            extents.shrink_to_fit();
-            streams.insert(stream.clone(), extents);
-        }
+        names::set(streams, stream, (!extents.is_empty()).then(|| extents.into()));
+    }
+    if streams.len() != count {
+        names::pack(streams, cut.edits.len());
     }
 }

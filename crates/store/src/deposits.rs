@@ -45,7 +45,7 @@ impl Part {
     fn locate_after(&self, cuts: usize, stream: &str, mut range: Range<u64>) -> Vec<Extent> {
         let edits_it = |shipment: &Shipment| shipment.cut.edits.iter().any(|edit| edit.stream == stream);
         let Some(last) = self.pending.range(..cuts).rposition(edits_it).filter(|_| !range.is_empty()) else {
-            return data_file::slice(self.base.get(stream).map_or(&[], Vec::as_slice), range);
+            return data_file::slice(self.base.get(stream).map_or(&[], |extents| extents), range);
         };
         let (shipment, mut extents, mut offset) = (&self.pending[last], Vec::new(), 0);
         for edit in &shipment.cut.edits {
@@ -66,7 +66,7 @@ impl State {
     pub fn add_deposit(&mut self, Shipment { rank, cut, appended, .. }: Shipment) -> io::Result<()> {
         let part = self.part(rank)?;
         let [edit] = &cut.edits[..] else { return Err(misuse(format!("a deposit of rank {rank} is not one edit"))) };
-        let kept_bytes = part.lengths.get(&edit.stream).copied().unwrap_or(0);
+        let kept_bytes = part.lengths.get(edit.stream.as_str()).copied().unwrap_or(0);
         let untouched = Deposited { kept_bytes, tail: Vec::new(), tail_bytes: 0 };
         let deposited = part.deposited.entry(edit.stream.clone()).or_insert(untouched);
         let dropped_bytes = deposited.shorten(rank, edit)?;

@@ -4,11 +4,13 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::sync::Arc;
 
 use hashferry_control::{Cut, Edit};
 
 use crate::data_file::{self, Extent, Streams};
 use crate::live::{Part, Store, misuse};
+use crate::names::{self, ByName};
 use crate::record::Commit;
 use crate::shipment::{Kind, Shipment};
 
@@ -17,15 +19,16 @@ pub(super) struct Fallback {
     /// The rank at the last commit, as its buddy has it too.
     pub streams: Streams,
     /// The bytes of each of the base's streams that the next commit need not copy.
-    spared_bytes: BTreeMap<String, u64>,
+    spared_bytes: ByName<u64>,
 }
 
 impl Fallback {
     pub fn new(streams: Streams, base: &Streams) -> Self {
-        let mut spared_bytes = BTreeMap::<String, u64>::new();
+        let mut spared_bytes = ByName::<u64>::new();
         for Edit { stream, keep, .. } in difference(&streams, base).0 {
-            *spared_bytes.entry(stream).or_default() += keep.end - keep.start;
+            *spared_bytes.entry(names::shared(&stream)).or_default() += keep.end - keep.start;
         }
+        names::pack(&mut spared_bytes, base.len());
         Self { streams, spared_bytes }
     }
 }
@@ -33,7 +36,7 @@ impl Fallback {
 /// The edits that turn one state of a rank into another, and what they append. Bytes are known by where they lie, so those that
 /// a tidy-up has moved are appended again.
 pub(super) fn difference(old: &Streams, new: &Streams) -> (Vec<Edit>, Vec<Extent>) {
-    let empty = |stream: &String| Edit { stream: stream.clone(), keep: 0..0, append_bytes: 0 };
+    let empty = |stream: &Arc<str>| Edit { stream: stream.to_string(), keep: 0..0, append_bytes: 0 };
     let mut edits: Vec<_> = old.keys().filter(|stream| !new.contains_key(*stream)).map(empty).collect();
     let mut appended = Vec::new();
     for (stream, extents) in new {
@@ -77,11 +80,11 @@ impl Part {
         data_file::apply(&mut self.base, cut, appended);
         let (fallback, mut all_dropped) = (self.fallback.insert(Fallback::new(committed, &self.base)), 0);
         for edits in edits.chunk_by(|a, b| a.stream == b.stream) {
-            let (stream, kept) = (&edits[0].stream, edits.iter().map(|edit| edit.keep.end - edit.keep.start).sum());
+            let (stream, kept) = (&*edits[0].stream, edits.iter().map(|edit| edit.keep.end - edit.keep.start).sum());
             let dropped = old_lengths.get(stream).map_or(0, |old| old.saturating_sub(kept));
             // What this cut has rewritten, the next will rewrite too.
             let rewritten = dropped.min(edits.iter().map(|edit| edit.append_bytes).sum());
-            fallback.spared_bytes.entry(stream.clone()).and_modify(|bytes| *bytes += rewritten);
+            fallback.spared_bytes.get_mut(stream).into_iter().for_each(|bytes| *bytes += rewritten);
             all_dropped += dropped;
         }
         all_dropped
@@ -89,7 +92,8 @@ impl Part {
 
     fn uncopied_bytes(&self) -> u64 {
         let saved = self.fallback.iter().flat_map(|fallback| &fallback.spared_bytes).map(|(stream, spared)| {
-            let left = self.deposited.get(stream).map(|deposited| &deposited.kept_bytes).or(self.lengths.get(stream));
+            let left =
+                self.deposited.get(&**stream).map(|deposited| &deposited.kept_bytes).or(self.lengths.get(stream));
             left.map_or(0, |bytes| bytes.saturating_sub(*spared))
         });
         saved.chain(self.deposited.values().map(|deposited| deposited.tail_bytes)).sum()

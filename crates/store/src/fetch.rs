@@ -13,6 +13,7 @@ use crate::data_file::{self, Extent, Streams};
 use crate::fallback::difference;
 use crate::inventory::Inventory;
 use crate::live::{State, Store, misuse};
+use crate::names;
 use crate::shipment::{Kind, Shipment, without_point};
 use crate::stock::{BlockName, Request, Stock};
 
@@ -27,7 +28,10 @@ pub(super) struct Difference {
 }
 
 fn followed_by(mut streams: Streams, more: Streams) -> Streams {
-    more.into_iter().for_each(|(stream, extents)| streams.entry(stream).or_default().extend(extents));
+    for (stream, extents) in more {
+        let all = streams.entry(stream).or_default();
+        *all = std::mem::take(all).into_iter().chain(extents).collect();
+    }
     streams
 }
 
@@ -68,8 +72,8 @@ impl Inventory {
                 };
                 let (extents, pieces): (Vec<_>, Vec<_>) = extents.iter().filter_map(with_name).unzip();
                 if !extents.is_empty() {
-                    held.insert(stream.clone(), extents);
-                    stocked.push((stream.clone(), pieces));
+                    held.insert(stream.clone(), extents.into());
+                    stocked.push((stream.to_string(), pieces));
                 }
             }
             let committed_rank = self.committed_rank(rank);
@@ -133,7 +137,7 @@ impl Store {
                 io::Error::new(io::ErrorKind::InvalidData, format!("{stream:?} uses a block that is not in stock"))
             })?;
             state.dead_bytes = state.dead_bytes.saturating_sub(data_file::length(&extents));
-            streams.insert(stream, extents);
+            streams.insert(names::shared(&stream), extents.into());
         }
         Ok(streams)
     }

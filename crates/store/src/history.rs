@@ -7,6 +7,7 @@ use std::sync::Arc;
 use super::data_file::{self, DataFile, DataFileId, Extent, Streams};
 use super::disk::{Folder, INDEX};
 use super::index::{Entry, IndexReader, Places};
+use super::names;
 use super::record::Commit;
 
 /// A rank's state at a commit, or at a cut that led to one. Its bytes have not been checked.
@@ -49,7 +50,10 @@ impl<'a> DataFiles<'a> {
     }
 
     pub fn streams(&mut self, streams: Vec<(String, Places)>, mut note: impl FnMut(io::Error)) -> Streams {
-        streams.into_iter().map(|(name, places)| (name, self.extents(places, &mut note))).collect()
+        streams
+            .into_iter()
+            .map(|(name, places)| (names::shared(&name), self.extents(places, &mut note).into()))
+            .collect()
     }
 }
 

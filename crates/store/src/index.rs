@@ -48,7 +48,7 @@ pub enum Entry {
 }
 
 pub fn stream_places(streams: &Streams) -> Vec<(String, Places)> {
-    streams.iter().map(|(name, extents)| (name.clone(), places(extents))).collect()
+    streams.iter().map(|(name, extents)| (name.to_string(), places(extents))).collect()
 }
 
 impl Entry {

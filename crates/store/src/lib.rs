@@ -41,6 +41,7 @@ mod lineage;
 mod live;
 mod losses;
 mod mutation;
+mod names;
 mod origin;
 mod parity;
 mod plot;

@@ -28,6 +28,7 @@ use crate::check::Trust;
 use crate::deposits::Deposited;
 use crate::fetch::Difference;
 use crate::mutation::Mutation;
+use crate::names::{self, ByName};
 use crate::shares::in_shares;
 use crate::stock::Held;
 
@@ -52,7 +53,7 @@ pub(super) struct Part {
     /// The cuts since.
     pub pending: VecDeque<Shipment>,
     /// Each stream's length after the last of them.
-    pub lengths: BTreeMap<String, u64>,
+    pub lengths: ByName<u64>,
     /// The streams that have had deposits since the last cut that edited them.
     pub deposited: BTreeMap<String, Deposited>,
     pub late_copy: Option<LateCopy>,
@@ -290,9 +291,10 @@ impl Store {
                 "at safe point {safe_point}, only one of rank {rank} and another has committed"
             )));
         }
+        let streams = part.lengths.len();
         for edits in shipment.cut.edits.chunk_by(|a, b| a.stream == b.stream) {
-            let stream = &edits[0].stream;
-            let (old_bytes, mut new_bytes) = (part.lengths.remove(stream).unwrap_or(0), 0);
+            let stream = edits[0].stream.as_str();
+            let (old_bytes, mut new_bytes) = (part.lengths.get(stream).copied().unwrap_or(0), 0);
             for Edit { keep, append_bytes, .. } in edits {
                 if keep.start > keep.end || keep.end > old_bytes {
                     return Err(misuse(format!(
@@ -302,9 +304,10 @@ impl Store {
                 new_bytes += keep.end - keep.start + append_bytes;
             }
             state.live_bytes = state.live_bytes + new_bytes - old_bytes;
-            if new_bytes > 0 {
-                part.lengths.insert(stream.clone(), new_bytes);
-            }
+            names::set(&mut part.lengths, stream, Some(new_bytes).filter(|bytes| *bytes > 0));
+        }
+        if part.lengths.len() != streams {
+            names::pack(&mut part.lengths, shipment.cut.edits.len());
         }
         if level == Level::Commit {
             part.fold_late_copy(&mut shipment)?;
@@ -479,8 +482,8 @@ impl Store {
             (false, true) => &state.parts.get(&rank)?.base,
             (false, false) => state.origin.get(&rank)?,
         };
-        let streams = streams.iter().filter(|(name, _)| *name != ANNEX);
-        let streams = streams.map(|(name, extents)| (name.clone(), data_file::length(extents))).collect();
+        let streams = streams.iter().filter(|(name, _)| ***name != *ANNEX);
+        let streams = streams.map(|(name, extents)| (name.to_string(), data_file::length(extents))).collect();
         Some(Resume { safe_point: commit.safe_point, round: commit.round, streams, is_provisional })
     }
 
@@ -492,7 +495,7 @@ impl Store {
     pub fn locate(&self, rank: u32, inherited: bool, stream: &str, range: Range<u64>) -> Option<Vec<Extent>> {
         let state = self.state();
         let streams = if inherited { self.old_ranks(&state).get(&rank)? } else { &state.parts.get(&rank)?.base };
-        let extents = data_file::slice(streams.get(stream).map_or(&[], Vec::as_slice), range.clone());
+        let extents = data_file::slice(streams.get(stream).map_or(&[], |extents| extents), range.clone());
         (Some(data_file::length(&extents)) == range.end.checked_sub(range.start)).then_some(extents)
     }
 

@@ -123,7 +123,7 @@ impl Store {
         let state = self.state();
         let Some(part) = state.any_loss().and(state.parts.get(&rank)) else { return Vec::new() };
         let lost = part.after(usize::MAX).into_iter().filter(|(_, extents)| extents.iter().any(Extent::is_lost));
-        lost.map(|(stream, _)| stream).collect()
+        lost.map(|(stream, _)| stream.to_string()).collect()
     }
 
     pub(super) fn fail_unless_losses_can_be_mended(&self) -> io::Result<()> {

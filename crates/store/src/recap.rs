@@ -32,8 +32,8 @@ impl Inventory {
     /// Finds whether a whole rank keeps the commit's recap. It may be long, so it is read only if it `is_wanted`.
     pub(super) fn look_for_recap(&mut self, is_wanted: bool) {
         let mut copies = self.parts.values().filter_map(|streams| streams.get(RECAP_STREAM));
-        let read = |extents: &Vec<_>| decode(&crate::data_file::read_all(extents).ok()?);
-        self.findings.recap = copies.clone().filter(|_| is_wanted).find_map(read);
+        let read = |extents: &[_]| decode(&crate::data_file::read_all(extents).ok()?);
+        self.findings.recap = copies.clone().filter(|_| is_wanted).find_map(|extents| read(extents));
         self.findings.has_recap = if is_wanted { self.findings.recap.is_some() } else { copies.next().is_some() };
     }
 }

@@ -32,12 +32,12 @@ pub struct Shipment {
 
 impl Shipment {
     pub(super) fn whole(rank: u32, streams: &Streams) -> Self {
-        let edit = |(stream, extents): (&String, &Vec<Extent>)| Edit {
-            stream: stream.clone(),
+        let edit = |stream: &str, extents: &[Extent]| Edit {
+            stream: stream.into(),
             keep: 0..0,
             append_bytes: data_file::length(extents),
         };
-        let cut = without_point(streams.iter().map(edit).collect());
+        let cut = without_point(streams.iter().map(|(stream, extents)| edit(stream, extents)).collect());
         Self { kind: Kind::Whole, rank, cut, appended: streams.values().flatten().cloned().collect() }
     }
 

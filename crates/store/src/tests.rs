@@ -450,7 +450,10 @@ fn a_damaged_file_never_yields_wrong_bytes() {
                 extents.iter().flat_map(|extent| extent.read(&mut Vec::new()).unwrap().to_vec()).collect()
             };
             assert!(
-                streams.into_iter().map(|(name, extents)| (name, bytes(extents))).collect::<Content>()
+                streams
+                    .into_iter()
+                    .map(|(name, extents)| (name.to_string(), bytes(extents.into())))
+                    .collect::<Content>()
                     == contents[rank as usize]
             );
         }
@@ -838,7 +841,10 @@ fn a_stock_follows_a_running_store_in_bounded_room_and_spares_the_fetch_its_byte
         for (rank, content) in (0..).zip(&contents) {
             let streams = store.state().origin[&rank].clone();
             assert!(
-                streams.into_iter().map(|(name, it)| (name, data_file::read_all(&it).unwrap())).eq(content.clone())
+                streams
+                    .into_iter()
+                    .map(|(name, it)| (name.to_string(), data_file::read_all(&it).unwrap()))
+                    .eq(content.clone())
             );
         }
         assert!(folder.list().unwrap().iter().all(|name| !name.starts_with("stock-")));

@@ -215,7 +215,7 @@ impl Store {
         extents: &[Extent],
         [sparse, covered]: [&BTreeSet<DataFileId>; 2],
         buffer: &mut Vec<u8>,
-    ) -> io::Result<Vec<Extent>> {
+    ) -> io::Result<Box<[Extent]>> {
         let is_stranded = |extent: &Extent| sparse.contains(&extent.data_file.id);
         let young: Vec<_> = self.state().tiers.values().map(|data_file| data_file.id).collect();
         let least_bytes =
@@ -238,8 +238,7 @@ impl Store {
             }
             compacted.extend(merged.into_inner()?.extents);
         }
-        compacted.shrink_to_fit();
-        Ok(compacted)
+        Ok(compacted.into())
     }
 
     /// Writes a new index.

@@ -66,7 +66,7 @@ impl Store {
         let mut new_streams = 0;
         let tier = |Edit { stream, keep, append_bytes }: &Edit| {
             let stripe = |most: u64| u64::from(rank) % (append_bytes / STRIPE_BYTES).min(most).max(1);
-            let is_new = || state.parts.get(&rank).is_none_or(|part| !part.lengths.contains_key(stream));
+            let is_new = || state.parts.get(&rank).is_none_or(|part| !part.lengths.contains_key(stream.as_str()));
             if *append_bytes >= least_bytes && is_new() {
                 new_streams += 1;
                 Tier::New(new_streams, stripe(append_bytes.saturating_mul(NEW_STREAMS_STRIPES) / cut_bytes))

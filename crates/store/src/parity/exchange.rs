@@ -17,6 +17,7 @@ use crate::bounds::BLOCK_BYTES;
 use crate::data_file::{self, Extent};
 use crate::live::Store;
 use crate::mutation::Mutation;
+use crate::names;
 use crate::record::Commit;
 use crate::save::Save;
 use crate::tiers::Tier;
@@ -89,10 +90,10 @@ impl Exchange {
             .with_covers(|cover, base| (cover.own(position).cloned(), base.map(|base| base.own(position).cloned())))?;
         let (has_base, old, mut buffer) = (base.is_some(), base.flatten(), Vec::new());
         let names: BTreeSet<_> = new.iter().chain(&old).flat_map(|streams| streams.keys()).collect();
-        let announce = |stream: &String| {
+        let announce = |stream: &Arc<str>| {
             let (old, new) = (extents(old.as_ref(), stream), extents(new.as_ref(), stream));
             let (bytes, shared) = (data_file::length(new), shared_bytes(old, new));
-            let summary = Summary { stream: stream.clone(), bytes, checksum: checksum(new, &mut buffer)? };
+            let summary = Summary { stream: stream.to_string(), bytes, checksum: checksum(new, &mut buffer)? };
             Ok((summary, Some(shared).filter(|shared| *shared < bytes.max(data_file::length(old)))))
         };
         Ok(Announcement { has_base, streams: names.into_iter().map(announce).collect::<io::Result<_>>()? })
@@ -133,7 +134,7 @@ impl Exchange {
         let manifest = Manifest { save: save.new, streams: all.into_iter().map(present).collect() };
         let (manifest, mut stored) = (wire::encode(&manifest), Vec::new());
         self.append(&mut stored, Tier::Parity { is_appended: false }, &manifest, &mut (manifest.len() as u64))?;
-        self.with_covers(|cover, _| cover.parity.insert(manifest_name(position), stored))?;
+        self.with_covers(|cover, _| cover.parity.insert(names::shared(&manifest_name(position)), stored.into()))?;
         Ok(Changes { position, columns })
     }
 
@@ -178,10 +179,10 @@ impl Exchange {
                 self.append(&mut new, tier, &sum[..parity_length(row)], &mut left_bytes)?;
             }
             if !(kept.is_empty() && new.is_empty()) {
-                self.with_covers(|cover, _| cover.parity.insert(name, [kept, new].concat()))?;
+                self.with_covers(|cover, _| cover.parity.insert(names::shared(&name), [kept, new].concat().into()))?;
             }
         }
-        Ok(())
+        self.with_covers(|cover, _| names::pack(&mut cover.parity, changes.columns.len()))
     }
 
     /// `left_bytes` are all that the stream has yet to get, these included.

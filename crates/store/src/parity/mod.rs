@@ -135,7 +135,7 @@ fn shared_bytes(old: &[Extent], new: &[Extent]) -> u64 {
 }
 
 fn extents<'a>(streams: Option<&'a Streams>, stream: &str) -> &'a [Extent] {
-    streams.and_then(|streams| streams.get(stream)).map_or(&[], Vec::as_slice)
+    streams.and_then(|streams| streams.get(stream)).map_or(&[], |extents| extents)
 }
 
 impl Cover {
@@ -214,7 +214,7 @@ impl Store {
     pub fn cover_sizes(&self) -> CoverSizes {
         let state = self.state();
         let deposits = state.parts.values().flat_map(|part| {
-            let saved_bytes = |stream: &String| part.lengths.get(stream).copied().unwrap_or(0);
+            let saved_bytes = |stream: &str| part.lengths.get(stream).copied().unwrap_or(0);
             part.deposited.iter().map(move |(stream, it)| (it.tail_bytes, saved_bytes(stream) - it.kept_bytes))
         });
         deposits.fold(state.covers.sizes, |sizes, (new_bytes, dropped_bytes)| CoverSizes {
