@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::io::{self, Write};
 use std::net::SocketAddr;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use hashferry_control::seal::{Chain, ChunkReader};
@@ -13,6 +13,7 @@ use mio::net::TcpStream;
 use socket2::SockRef;
 
 use super::handshake::Handshake;
+use super::waits::locked;
 use crate::bounds::{LONG_MESSAGE_BYTES, MAX_PADDING_BYTES};
 use crate::frames::MessageReader;
 use crate::system;
@@ -86,6 +87,21 @@ pub struct Link {
     current: Option<(Arc<[u8]>, usize)>,
 }
 
+/// All links are padded at once, and mostly to one size, so they share the frame.
+fn padded_beat(bytes: usize) -> Arc<[u8]> {
+    static LAST: Mutex<Option<Arc<[u8]>>> = Mutex::new(None);
+    let mut last = locked(&LAST);
+    last.take_if(|frame| frame.len() != bytes);
+    let make = || {
+        let mut frame = wire::encode(&Gossip::Beat);
+        frame.resize(frame.len().max(bytes), 0);
+        let body_bytes = frame.len() as u32 - 4;
+        frame[..4].copy_from_slice(&body_bytes.to_le_bytes());
+        frame.into()
+    };
+    last.get_or_insert_with(make).clone()
+}
+
 impl Link {
     pub fn new(stream: TcpStream, handshake: Handshake, dialled: Option<u16>, now: Duration) -> Self {
         let standing = Standing::Proving(Box::new(handshake));
@@ -141,11 +157,7 @@ impl Link {
             return;
         }
         let packet_bytes = SockRef::from(&self.stream).tcp_mss().map_or(0, |bytes| bytes as usize);
-        let mut frame = wire::encode(&Gossip::Beat);
-        frame.resize(frame.len().max(packet_bytes.min(MAX_PADDING_BYTES)), 0);
-        let body_bytes = frame.len() as u32 - 4;
-        frame[..4].copy_from_slice(&body_bytes.to_le_bytes());
-        self.queue(Topic::Padding, frame.into());
+        self.queue(Topic::Padding, padded_beat(packet_bytes.min(MAX_PADDING_BYTES)));
     }
 
     fn next_frame(&mut self) -> Option<Arc<[u8]>> {
@@ -166,7 +178,9 @@ impl Link {
                 self.current = (end < frame.len()).then_some((frame, end));
             }
             if self.sending.is_empty() {
-                self.sending.shrink_to(1024);
+                // A leader has a link to nearly every machine, and most are idle.
+                self.sending.shrink_to_fit();
+                self.waiting.shrink_to_fit();
                 return Ok(true);
             }
             match self.stream.write(self.sending.make_contiguous()) {

@@ -71,7 +71,8 @@ pub struct Mesh {
     listeners: Vec<mio::net::TcpListener>,
     neighbours: Vec<u16>,
     peers: BTreeMap<u16, Peer>,
-    links: BTreeMap<usize, Link>,
+    /// They are boxed, since a leader has hundreds, and the nodes of this map are half empty.
+    links: BTreeMap<usize, Box<Link>>,
     trial_calls: TrialCalls,
     /// Tokens count up from the one that the listeners share.
     listener_token: usize,
@@ -192,7 +193,7 @@ impl Mesh {
     }
 
     fn pad(&mut self, token: usize) {
-        self.links.entry(token).and_modify(Link::queue_padding);
+        self.links.entry(token).and_modify(|link| link.queue_padding());
         self.unflushed.insert(token);
     }
 
@@ -298,7 +299,7 @@ impl Mesh {
     fn add(&mut self, mut link: Link) -> io::Result<()> {
         self.last_token += 1;
         self.registry.register(&mut link.stream, Token(self.last_token), Interest::READABLE | Interest::WRITABLE)?;
-        self.links.insert(self.last_token, link);
+        self.links.insert(self.last_token, Box::new(link));
         Ok(())
     }
 
@@ -329,7 +330,7 @@ impl Mesh {
         }
         self.trial_calls.serve(&self.endpoint, token, now);
         self.try_serve(token, now).unwrap_or_else(|error| {
-            let sender = self.links.get(&token).and_then(Link::peer);
+            let sender = self.links.get(&token).and_then(|link| link.peer());
             if let Some(Ident { machine, .. }) = sender.filter(|_| Damaged::caused(&error)) {
                 self.endpoint.damage.note(machine);
                 self.arrivals.push(Arrival::Damaged(machine));
@@ -491,7 +492,7 @@ impl Mesh {
     /// The agent might lose its core before the next flush. That one deals with a failure.
     fn send_at_once(&mut self, machine: u16, gossip: Gossip) {
         self.send(machine, gossip);
-        let _ = self.peers.get(&machine).and_then(|peer| self.links.get_mut(&peer.link?)).map(Link::flush);
+        let _ = self.peers.get(&machine).and_then(|peer| self.links.get_mut(&peer.link?)).map(|link| link.flush());
     }
 
     pub fn flush(&mut self, now: Duration) {
@@ -511,7 +512,7 @@ impl Mesh {
             let callers = self.links.iter().filter(|(_, link)| link.peer().is_none()).map(|(token, _)| *token);
             for token in Vec::from_iter(callers) {
                 self.serve(token, now);
-                if let Some(caller) = self.links.get(&token).and_then(Link::peer) {
+                if let Some(caller) = self.links.get(&token).and_then(|link| link.peer()) {
                     self.garbled.remove(&caller.machine);
                     self.send(caller.machine, words.clone());
                 }
@@ -791,7 +792,7 @@ mod tests {
                 let is_refusal = |it: &Arrival| matches!(it, Arrival::Gossip(0, Gossip::Refusal(_)));
                 await_arrival(&mut far, now, || serve_all(&mut near, now), is_refusal);
             }
-            let lives = Vec::from_iter(near.links.values().filter_map(Link::peer).map(|peer| peer.life));
+            let lives = Vec::from_iter(near.links.values().filter_map(|link| link.peer()).map(|peer| peer.life));
             assert_eq!(lives, [if is_admitted { life } else { 2 }]);
         }
     }
