@@ -4,7 +4,7 @@
     cargo build && cargo build --release
     scripts/order-code.py target/release/hashferry target/debug/hashferry > order && mv order crates/cli/code-order.txt
 
-It runs a few small jobs with a breakpoint on every function of some processes. That needs x86-64, nm, and leave to
+It runs a few jobs with a breakpoint on every function of some processes. That needs x86-64, nm, and leave to
 trace one's own children. The list serves any processor. A function that it lacks costs a process a page at most.
 
 Names leave out the hashes, which change with the compiler, the profile and the dependencies. But many instances of a
@@ -41,6 +41,7 @@ END_OF_PHASE = re.compile("^main$|shed_finished_code|shed_last_stage")
 # Until then each page brings the 64 KiB around it, so these functions lie together whatever else runs them.
 FIRST = "before main"
 NAMED = ["ising-1m", "zipf-100k", "xor-100k"]
+LARGE = "ising-10m"
 
 # Over 64 ranks on several machines, as where code is much of a rank.
 MANY_RANKS = "-n 66 --machines 6 --commit-interval 500ms"
@@ -216,6 +217,23 @@ def trials(binary: str) -> list[Trial]:
     ]
 
 
+def large_trials(binary: str) -> list[Trial]:
+    """Only their agents count. Those relay large spreads, sync files on several threads, and tidy up."""
+    job = json.loads(subprocess.check_output([binary, "example", LARGE]))
+    return [
+        Trial(job, "-n 144 --timeout 5min", REPLAYED, HOSTS),
+        Trial(job, "-n 280 --commit-interval 2s --timeout 5min", REPLAYED, MANY_HOSTS),
+    ]
+
+
+def all_calls(binary: str, functions: Functions, port: int, is_first: bool) -> list[Calls]:
+    """By trial."""
+    calls = [run(binary, trial, functions, port) for trial in trials(binary)]
+    for trial in large_trials(binary) if is_first else []:
+        calls.append({call for call in run(binary, trial, functions, port) if call[1] in AGENT})
+    return calls
+
+
 def whole(symbol: str) -> str:
     return symbol.split(".llvm.")[0]
 
@@ -241,13 +259,13 @@ def group_of(used: set[str]) -> tuple[str, str]:
     return ranks, ", ".join(phase for phase in AGENTS_PHASES if phase in used) or (RESTART if RESTART in used else "")
 
 
-def print_groups(uses: dict[str, set[str]], small: set[str], running_trials: Counter[str]) -> None:
-    """What agents run in every trial lies apart from what they run rarely.
+def print_groups(uses: dict[str, set[str]], small: set[str], running_trials: dict[str, set[int]]) -> None:
+    """What agents run in every trial lies apart from what they run rarely, and that lies with what the same trials ran.
 
     Small functions lie together. They are most of those that a job may call in a phase where no trial has.
     """
-    groups = defaultdict(list)
-    for name in sorted(uses, key=lambda name: (-running_trials[name], name not in small, name)):
+    groups, runs = defaultdict(list), {name: sorted(running_trials.get(name, ())) for name in uses}
+    for name in sorted(uses, key=lambda name: (-len(runs[name]), runs[name], name not in small, name)):
         groups[group_of(uses[name])].append(name)
     for titles, names in sorted(groups.items()):
         print(f"# {'; '.join(filter(None, titles))}", *names, sep="\n")
@@ -264,10 +282,11 @@ def main() -> None:
     all_functions = [functions_of(binary) for binary in args.programs]
     namesakes = Counter(pattern(symbol) for symbols in all_functions[0].values() for symbol in symbols)
     sure, ambiguous = defaultdict[str, set[str]](set), defaultdict[str, set[str]](set)
-    running_trials = Counter[str]()
+    running_trials = defaultdict[str, set[int]](set)
     for binary, functions in zip(args.programs, all_functions, strict=True):
         is_first = binary == args.programs[0]
-        for address, phase in (call for it in trials(binary) for call in run(binary, it, functions, args.port)):
+        by_trial = enumerate(all_calls(binary, functions, args.port, is_first))
+        for trial, (address, phase) in ((trial, call) for trial, calls in by_trial for call in calls):
             for symbol in functions[address]:
                 name = pattern(symbol) if symbol.startswith(("_ZN", "_R")) else members.get(symbol, "")
                 if namesakes[name] > 1 and name != symbol:
@@ -276,12 +295,13 @@ def main() -> None:
                 # Another build may call a function that the first has inlined wherever it runs.
                 if name:
                     (sure if is_first or name not in namesakes else ambiguous)[name].add(phase)
-                    running_trials[name] += is_first and phase == "agent's run"
+                    if is_first and phase == "agent's run":
+                        running_trials[name].add(trial)
     print("# Written by scripts/order-code.py.")
     print_groups(sure, small_functions(args.programs[0]), running_trials)
     print("# The rest is for other builds.")
     rest = {name: used for name, used in ambiguous.items() if name not in sure and used - set(AGENTS_PHASES)}
-    print_groups(rest, set(), Counter())
+    print_groups(rest, set(), {})
 
 
 if __name__ == "__main__":
