@@ -117,7 +117,7 @@ P is the number of processes, or *ranks*. `ising-91m` is the main job, with 91 m
 
 The manual has today's figures, for [one machine](../docs/speed.md), [separate machines](../docs/scale.md) and [faults](../docs/recovery-figures.md). Each line here runs from old to new.
 
-- **One machine:** [the baseline](baseline.md), [with stages and routers](one-machine-figures.md), [optimising, noise and errors](figures-of-circuits.md), [where a build's time goes](where-a-build-goes.md), [against the peers, with shelves](one-machine-against-peers.md)
+- **One machine:** [the baseline](baseline.md), [with stages and routers](one-machine-figures.md), [optimising, noise and errors](figures-of-circuits.md), [where a build's time goes](where-a-build-goes.md), [against the peers, with shelves](one-machine-against-peers.md), [0.3.0 on a quiet host](a-quiet-host.md)
 - **A cluster on one host:** [the method](cluster-on-one-host.md), [the scale of 0.1.0](scale-in-namespaces.md)
 - **Separate machines:** [against 0.1.0](separate-machines.md) ([its records](separate-machines.jsonl)), [where a round's time goes](cost-of-a-round.md), [shelves, zones and rails](shelves-zones-and-rails-on-32-machines.md), [saves and sick hosts](saves-and-sick-hosts-on-separate-machines.md),
   [ten billion terms](ten-billion-terms.md), [where a job's time goes](where-the-time-goes.md), [the new exchange](the-new-exchange-on-separate-machines.md), [a day's work](a-day-on-separate-machines.md)

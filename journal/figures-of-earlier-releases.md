@@ -181,3 +181,137 @@ Eleven jobs ran for 8 minutes each on one-core machines, four to a job but for t
 | 5% of one machine's packets lost, and the rest 20 to 70 ms late | 1 |
 | `--machines 32` on one core | 4 |
 
+
+## One machine, before 0.3.0
+
+These are from several commits between `6feeafd2` and 0.3.0. [Runs on a quiet host](a-quiet-host.md) replaced some, and the manual left out the rest for brevity.
+
+### Memory
+
+On a fixed problem, the fullest rank shrinks each time the number of processes, P, doubles. Each point is one run on [one machine](../docs/speed.md),
+with default settings and a checked answer. These are MiB for `ising-91m`:
+
+| P | 512 | 1,024 | 2,048 | 4,096 |
+| --- | --: | --: | --: | --: |
+| with ample memory | 8.66 | 5.16 | 3.70 | 2.96 |
+| under one fixed budget, the least for 512 | 7.64 | 5.14 | 3.79 | 3.12 |
+| under the least budget for each P | 7.62 | 4.91 | 3.74 | 2.95 |
+| that budget, from `hashferry plan` | 9.77 | 6.66 | 5.36 | 4.86 |
+
+```sh
+benchmarks/memory.py -n 512 1024 2048 4096 --plot docs/memory.svg
+benchmarks/memory.py -n 512 1024 2048 4096 --jobs ising-91m --programs least fixed
+```
+
+The figure is `peak_rss_bytes`, which leaves out the page cache. The last doublings gain least, because about 1 MiB is code that all processes share.
+That becomes 2.5 MiB before Linux 6.7, or in a container that forbids `userfaultfd`.
+
+Each machine also has an agent, and the plot's dark line is the largest process of all. These are MiB for the same job with 16 ranks a machine and default commits.
+They are from one run each on 32 cores of an AMD EPYC, beside other heavy work. The last column is from a build that shed its code less often.
+
+| P | 512 | 1,024 | 2,048 | 4,096 |
+| --- | --: | --: | --: | --: |
+| **the largest process** | **9.0** | **5.8** | **5.6** | **6.0** |
+| the worst rank | 9.0 | 5.2 | 3.8 | 2.9 |
+| the leading agent | 6.4 | 5.8 | 5.6 | 6.0 |
+| the largest other agent | 6.5 | 5.7 | 5.3 | 5.4 |
+| the launcher of `--machines` | 1.9 | 1.7 | 1.9 | 2.0 |
+| a whole machine, with its sockets | 132 | 71 | 48 | 33 |
+
+| other jobs | the largest agent | the worst rank |
+| --- | --: | --: |
+| `uniform-90m`, P = 1,024 | 4.8 | 6.6 |
+| `zipf-90m`, P = 1,024 | 5.8 | 7.6 |
+| `ising-10m`, 64 machines of one rank | 3.9 | 8.7 |
+| `ising-10m`, P = 512, with an agent killed | 5.3 | 2.6 |
+| `ising-10m`, P = 256, four routers a host, with a take-over | 5.7 | 3.9 |
+
+```sh
+benchmarks/largest_process.py --parts --keep && benchmarks/memory.py --programs --plot docs/memory.svg
+benchmarks/largest_process.py --jobs ising-10m -n 512 --kill-after 1
+```
+
+**An agent stops falling at 4 to 6 MiB.** About 1.5 MiB of that is code and constants, or up to 10 where ranks have 2.5. A test build has twice as much, and one by another compiler somewhat more.
+About 1 MiB is a round on its way, and 0.5 the list of what its ranks have stored. The leader takes up to 3 KB for each machine. Where each rank has a core, each has a router too: with 32 such ranks of 11 MiB, an agent has 12.
+
+### Shelves and layers
+
+This is the least memory in which eight processes give a gradient, with default settings. It is a cgroup's limit, found to 3%, and includes the launcher and the page cache.
+Sizes are bytes a term.
+
+| circuit | memory | disk | an evaluation reads |
+| --- | --: | --: | --: |
+| `ising-91m` | 22.5 | 55 | 37 |
+| `lattice` | 32.1 | 47 | 47 |
+| `hub` | 29.7 | 26 | 0 |
+| `wide` | 25.0 | 65 | 37 |
+| `chemistry` | 51.9 | 30 | 0 |
+| `many-pairs` | 89.3 | 173 | 136 |
+| `dense-keys` | 105 | 86 | 0 |
+
+With 26 bytes a term on six processes, an evaluation of `ising-91m` reads 3 GB and takes 2.7 to 3.3 s, against 2.0 to 2.4 from memory. Those are three runs on a busy machine,
+whose disk gave up to 1.7 GB/s. At 200 MB/s, one took 20 s. On ext4 or XFS, a process with 32 MiB or more and some room to spare reads past the page cache. Otherwise each gigabyte also costs about a second of CPU.
+
+```sh
+benchmarks/least_memory.py lattice chemistry --seed 70423
+benchmarks/least_memory.py ising-91m -n 6 --at 26
+```
+
+`plan` gives the least budget, and the one at which no layer is read from the disk. `declare` counts all layers if they fit, and else only that part.
+
+Layers that you drop from the start leave memory at once. The disk keeps them until they outweigh the rest, so a moving window can take twice its bytes there.
+
+| P = 16, under a cgroup that counts the page cache | layers a rank, MiB | peak, MiB | an evaluation, s | from memory |
+| --- | --: | --: | --- | --- |
+| 9 million terms, 900 million entries | 169 | 34 | 3.3 to 3.6 | 2.1 to 3.1 |
+| `uniform-90m` | 190 | 110 | 4.2 to 4.6 | 2.4 to 3.3 |
+
+Those are three runs in turn of `benchmarks/layers_on_disk.py`, on 16 quiet cores and a disk that reads 2.2 GB/s.
+
+With thousands of parameters and few terms, `plan` allows for the errors, and at 200,000 parameters asks for a quarter more than the peak.
+
+### What an agent is allowed
+
+An agent counts as 4 MiB, 256 KiB for each of up to 32 processes that have a core, 3 KiB for each machine of the job, and 8 MiB for what passes through it. A round stays in the processes' own memory until its receivers can take it. An agent holds about 1 MiB of it, or up to half as much as a large process, within what is set aside.
+Under `ulimit -f`, `-v` or `-d`, an agent holds a whole pass of its processes. Each one's budget then pays for two copies of its own pass, and the agent gives that memory back when the process does.
+Frames for a process that is late wait in its agent, in up to 8 MiB and 1/64 of the smallest host's memory. So on small hosts, senders wait sooner, and a frame may take one more round trip.
+
+### Against monoprop
+
+These had 16 cores of a virtual AMD EPYC with AVX-512, whose other cores were busy. Each is the median of three runs in turn. Times are seconds, and the brackets say how many times as much monoprop 0.9.2 takes.
+
+| job | million terms | build | gradient | value alone | MiB in all |
+| --- | --: | --: | --: | --: | --: |
+| `ising-91m` | 91 | 13.5 (5.4) | 0.453 (41.2) | 3.79 (12.4) | 3,432 (11.5) |
+| `ising-10m` | 10 | 1.60 (4.5) | 0.0543 (26.9) | 0.438 (11.2) | 446 (10.9) |
+| `hubbard-10m` | 13 | 3.03 (2.0) | 0.101 (10.6) | 1.67 (2.4) | 672 (4.6) |
+| `lattice-large` | 12 | 1.92 (3.1) | 0.166 (6.2) | 1.16 (4.3) | 631 (6.6) |
+| `hub-large` | 12 | 1.10 (3.9) | 0.0873 (7.5) | 0.766 (3.5) | 339 (6.3) |
+| `scrambling-large` | 15 | 1.54 (2.9) | 0.0713 (11.5) | 1.11 (3.1) | 386 (5.8) |
+| `chemistry-large` | 3.2 | 0.267 (11.0) | 0.00755 (11.8) | 0.401 (6.0) | 119 (6.1) |
+| `deep-large` | 0.066 | 1.91 (2.6) | 0.226 (2.8) | 0.537 (7.7) | 657 (4.8) |
+| `wide-large` | 24 | 3.76 (4.2) | 0.260 (3.9) | 2.51 (6.7) | 846 (10.2) |
+| `one-coset-large` | 4.2 | 0.672 (7.9) | 0.0187 (18.9) | 0.246 (20.9) | 242 (6.2) |
+
+```sh
+benchmarks/circuits.py target/release/hashferry 16 ising-10m hub-large --seed 70423 --only gradient value --repeats 3
+```
+
+`benchmarks/shapes.py` draws the `-large` circuits. All jobs have `"errors": false` and `"slope_floor": 0`, so that both do the same work. The answers agree to 1e-12.
+In another set of runs, ratios differed by up to 60%.
+
+These circuits have hundreds or thousands of parameters. They ran on 16 quiet cores of an EPYC without AVX-512, with thin link-time optimisation. Single runs' ratios differ from those of the medians by up to 40%.
+
+| job | what it is | million terms | build | gradient | MiB in all |
+| --- | --- | --: | --: | --: | --: |
+| `long-wait-large` | long-range couplings around a stretch of weak fields | 7.7 | 1.40 (3.0) | 0.123 (5.4) | 288 (15.0) |
+| `fermions-large` | random two-body terms, with long strings | 9.6 | 1.67 (6.4) | 0.187 (4.8) | 366 (14.3) |
+| `by-weight-large` | an ansatz that is cut by weight alone | 1.5 | 2.11 (1.7) | 0.253 (2.2) | 945 (2.4) |
+| `disorder-large` | a lattice with a parameter for each gate | 4.0 | 1.43 (1.5) | 0.179 (1.7) | 365 (5.2) |
+| `pulses-large` | 12 qubits under 40,800 gates | 0.036 | 2.64 (1.8) | 0.251 (2.5) | 594 (2.3) |
+
+```sh
+benchmarks/circuits.py target/release/hashferry 16 long-wait-large disorder-large --seed 48271 --only gradient --repeats 3
+```
+
+Default errors add up to a fifth to such a gradient. [The journal](many-angles-on-16-cores.md) has every run, and where the time goes.
