@@ -3,7 +3,7 @@
 Models that wrote none of the code found the bugs of `94b79f1` and of `396046d6`, and wrote a script for each: 217 and 186 of them. Those scripts are not in this repository. Each fix has a test of its own here.
 Since `6feeafd2`, much of the code was rewritten, and nobody had run the scripts. Had a bug come back while its test passed, or was gone?
 
-One had, and its test had been deleted with its fix.
+Two had. In both, the tests had been deleted along with the mechanism that held the fix.
 
 ## The run
 
@@ -66,7 +66,7 @@ The last eight have needed that since before `6feeafd2`.
 | --- | --- |
 | [A job that is hit often crawls](bugs/H7-a-job-that-was-hit-often-crawled.md) | 21 kills for one evaluation on both, where the script allows 20 |
 | [A fault turns a refusal into acceptance](bugs/B2-a-verdict-comes-late-or-depends-on-a-fault.md) | shows on both |
-| [A build is not saved on a small disk](bugs/B6-a-build-is-not-saved-on-a-small-disk.md) | On both, the job said that it could not save, and filled the disk before the script's 14 s were over. Our own script for it missed it likewise, and now waits for the first save to be due |
+| [A build is not saved on a small disk](bugs/B6-a-build-is-not-saved-on-a-small-disk.md) | On both, the job said that it could not save, and filled the disk before the script's 14 s were over. Our own script for it missed it likewise, and now has a longer job, and waits for the first save to be due |
 | [A parameter whose cosine is 0 lacks its slope](bugs/W16-what-a-build-does-not-see.md) | shows on both. It follows from the definition of a job, and the answer's error covers it |
 
 The first three are among the [known bugs](../tests/known_bugs/README.md).
@@ -76,12 +76,17 @@ The first three are among the [known bugs](../tests/known_bugs/README.md).
 Many scripts take a refusal for a pass, so a new refusal could hide a bug. The output of all that passed was searched for the refusals that are new since `6feeafd2`.
 One script rests on such a refusal, and rightly: default folders under `mpirun` could not be resumed, and several hosts now need `--dir`. A script that prints no log would escape that search, and the scripts' controls were not run.
 
-The entries in [bugs/](bugs/README.md) name 28 tests that `6feeafd2` had and that are gone or renamed. By their commits, the others went with a mechanism that was replaced. Only the one above was followed up.
-That list would have found the bug without any script. **When a change deletes a test that an entry names, ask whether the bug can still happen.**
+## Deleted tests
+
+The entries in [bugs/](bugs/README.md) name 28 tests that `6feeafd2` had, and that are gone or renamed. One was that of the bug which came back.
+Four more were about a cut between the reader of the points and the host of rank 0, and went with the relay. A cut either way or both now costs about 3 s. But one that passes small packets
+[stopped the answers for good](bugs/a-client-kept-calling-on-a-way-that-drops-large-packets.md), which no script showed. That is fixed too. By their commits, the other 23 went with mechanisms that were replaced. They were not followed up.
+
+**When a change deletes a test that an entry names, ask whether the bug can still happen.** This list took one search to make, and held both of the bugs that had come back.
 
 ## Stalls
 
-Eight more scripts show [how one sick host stalled `6feeafd2`](sick-hosts.md). All eight pass on a debug build with the two fixes above. These are single runs on five hosts, at a load average of 320 to 760.
+Eight more scripts show [how one sick host stalled `6feeafd2`](sick-hosts.md). All eight pass on a debug build with the first two fixes above. These are single runs on five hosts, at a load average of 320 to 760.
 
 | fault | `6feeafd2`, by the finder | now |
 | --- | --- | --- |

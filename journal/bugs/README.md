@@ -278,6 +278,7 @@ so the code and tests that they name may be gone.
 
 ## Hangs and crashes
 
+- [A client kept calling on a way that drops large packets](a-client-kept-calling-on-a-way-that-drops-large-packets.md)
 - [A rank that worked on after `finish` was killed as cut off](H1-work-after-finish-passes-for-a-network-cut.md)
 - [Calls on a hung disk escaped the deadline](H2-calls-on-a-hung-disk-escaped-the-deadline.md)
 - [A pause wiped out all the silence before it](H3-a-pause-wipes-out-the-silence-before-it.md)

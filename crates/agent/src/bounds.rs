@@ -245,6 +245,10 @@ pub const CLIENT_READS_AT_ONCE: usize = 16;
 pub const CLIENT_FIRST_PAUSE: Duration = Duration::from_millis(20);
 pub const CLIENT_LONGEST_PAUSE: Duration = Duration::from_secs(1);
 
+/// For how many lulls a client that has lost the host of rank 0 takes only ways that pass large packets. That lets it try
+/// several other hosts.
+pub const CLIENT_PADDED_LULLS: u32 = 5;
+
 /// The unanswered calls that it keeps. At three for each pause, a slow host has over 5 s for its handshake.
 pub const MAX_CLIENT_CALLS: usize = 32;
 

@@ -21,8 +21,7 @@ def check(case):
     )
     folder = case.disk("disk", (2048 if case.is_control else 100) * harness.MIB) + "/state"
     launch = case.start("solve", "job.json", "-n", 2, "--dir", folder)
-    # The log first says that the count is saved, and then that it has been, or that there is no room to save it.
-    launch.wait_for("save", times=2)
+    launch.wait_for("count saved" if case.is_control else "too little disk to save the build")
     time.sleep(1)
     if launch.status is not None or "committed round" in launch.log:
         raise harness.CannotSetUp("the build was over too soon")

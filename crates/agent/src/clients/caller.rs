@@ -13,7 +13,7 @@ use hashferry_control::{Secret, random_bytes};
 use hashferry_protocol::{Ask, Ident, Opening, ToClient, Whereabouts, Wish};
 use mio::{Interest, Token};
 
-use crate::bounds::{CLIENT_FIRST_PAUSE, CLIENT_LONGEST_PAUSE, MAX_CLIENT_CALLS};
+use crate::bounds::{CLIENT_FIRST_PAUSE, CLIENT_LONGEST_PAUSE, CLIENT_PADDED_LULLS, MAX_CLIENT_CALLS};
 use crate::mailbox::{self, EventQueue, Mailbox};
 use crate::net::{ANY_MACHINE, Connection, Directory, Endpoint, FailedCalls, Handshake, Purpose};
 
@@ -256,6 +256,13 @@ impl Search {
         }
     }
 
+    /// A desk may have been lost on a way that drops large packets, and a plain call would take that way again. If no
+    /// other way is found, that one may still do for short lines.
+    fn wants_large_packets(&self, now: Instant) -> bool {
+        let has_lost_desk = self.last_content > self.born && self.sound_desk(now).is_none();
+        has_lost_desk && now - self.last_content <= CLIENT_PADDED_LULLS * self.lull()
+    }
+
     fn dial(&mut self, address: &io::Result<SocketAddr>, purpose: Purpose, now: Instant) {
         self.failed.note_call(address);
         let &Ok(address) = address else { return };
@@ -265,7 +272,10 @@ impl Search {
         });
         let mut purposes = vec![Purpose::Client, purpose];
         purposes.dedup();
-        let handshakes = purposes.into_iter().map(|purpose| Handshake::dial(ANY_MACHINE, purpose)).collect();
+        let mut handshakes = Vec::from_iter(purposes.into_iter().map(|purpose| Handshake::dial(ANY_MACHINE, purpose)));
+        if self.wants_large_packets(now) {
+            handshakes = handshakes.into_iter().map(Handshake::padded).collect();
+        }
         match called.map(Connection::new) {
             Ok(connection) => {
                 let (machine, desk_of, opening) = (ANY_MACHINE, None, None);

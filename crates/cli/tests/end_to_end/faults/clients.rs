@@ -201,6 +201,20 @@ fn clients_that_cannot_reach_the_host_of_rank_0_go_through_another() {
     });
 }
 
+/// Calls and beats still pass, as under a wrong MTU. Requests and replies do not.
+#[test]
+fn so_does_one_whose_way_to_that_host_drops_large_packets() {
+    let line = |number: usize| format!("[0.{number}{}]", ", 0.5".repeat(499));
+    for (from, to) in [(CLIENTS, 1), (1, CLIENTS)] {
+        survive(json!({"parameters": vec![0.5; 500], "evaluate_at": []}), (1, line), |service| {
+            let rule = format!("ip saddr 127.0.0.{} ip daddr 127.0.0.{} meta length gt 1000 drop", from + 1, to + 1);
+            service.network.heal();
+            service.stream_through(|service| service.network.run(&format!("nft add rule ip cuts input {rule}")));
+            assert!(!service.host(3).stderr().contains("restart"));
+        });
+    }
+}
+
 #[test]
 fn a_client_grows_a_job_through_the_loss_of_each_host() {
     let line = |number: usize| if number.is_multiple_of(4) { point(1) } else { STEP.into() };
