@@ -513,6 +513,7 @@ so the code and tests that they name may be gone.
 - [A sound host was left out for the first host's slow link](a-sound-host-paid-for-the-readers-slow-link.md)
 - [Excused faults passed for progress](excused-faults-passed-for-progress.md)
 - [`status` hid a lost host, and a stop left an empty trace](status-hid-a-lost-host.md)
+- [`status` showed an old excuse, no terms, and waits that were none](status-showed-an-old-excuse-and-no-terms.md)
 - [A container could not listen behind a published port, or restart on its volume](containers-could-not-listen-or-restart.md)
 - [A futile filter never backed off](a-futile-filter-never-backed-off.md)
 - [A slow machine paid for another's pause](a-slow-machine-paid-for-anothers-pause.md)

@@ -202,6 +202,7 @@ pub struct Plan {
 }
 
 #[derive(Args)]
+#[command(override_usage = "hashferry status [OPTIONS] <--dir <DIR>|--hosts <A,B,...>|--hostfile <FILE>>")]
 pub struct Status {
     /// The job's state folder
     #[arg(long, required_unless_present_any = ["hosts", "hostfile"], conflicts_with = "CallOptions")]

@@ -183,6 +183,7 @@ impl<A: Algebra> Propagator<A> {
         };
         propagator.move_to(point)?;
         propagator.update_bounds(world)?;
+        propagator.show_restored(world);
         Ok(propagator)
     }
 

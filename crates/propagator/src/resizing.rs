@@ -62,7 +62,7 @@ pub fn inherit(world: &mut World, words: usize, is_readable: bool, is_ladder: bo
     let is_half_done = position.as_ref().map_or(is_building, |position| position.is_under_way() && !has_plan);
     let fate = match () {
         () if is_pruning => "the build starts again, since its pruning had begun",
-        () if !is_half_done => "the stages are built again if more are needed",
+        () if !is_half_done => "any further point takes a new build",
         () if old_size > world.size() => "the build starts again, since only more processes can go on with it",
         () if is_ladder => "the unfinished rung starts again, as after any interruption",
         () if !is_readable

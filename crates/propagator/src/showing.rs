@@ -29,6 +29,12 @@ impl<A: Algebra> Propagator<A> {
         self.showing.propagations = if done < all { [done, all] } else { [0; 2] };
     }
 
+    /// Shows the terms that it has restored, since a job that serves may have no work to show for long.
+    pub(crate) fn show_restored(&self, world: &World) {
+        let propagated = self.state.afresh.under_way().map(|(build, _)| build.own_terms() as u64);
+        world.show_progress(propagated.unwrap_or(self.state.progress.own_terms), 0, 0);
+    }
+
     /// Shows the build, the pruning or an evaluation after so much work, and brings its seconds up to date.
     pub(crate) fn show(&mut self, world: &World, work: f64) {
         let now = Instant::now();

@@ -20,7 +20,7 @@ use hashferry_protocol::{
     Action, Config, CrewOrder, CrewStage, CrewView, Ending, Gossip, Ident, JOINING_ADVICE, Layout, Node, Setback,
     stop_patience,
 };
-use hashferry_store::{Done, Epoch, Standing, is_disk_error};
+use hashferry_store::{Done, Epoch, Standing, is_disk_error, is_full};
 
 use super::attempt::{Attempt, Noted, RANK_LISTENER_TOKEN};
 use super::disk_thread::DiskThread;
@@ -772,6 +772,7 @@ impl<'a> Agent<'a> {
                 self.fixtures.site.forgiven = directive.experience.forgiven;
                 self.exit = Some(Exit::Reboot);
             }
+            (true, _) if is_full(error) => self.lose_disk(&format!("the disk is full: {error}")),
             (true, _) => self.lose_disk(&format!("the disk has failed: {error}")),
             (false, io::ErrorKind::InvalidInput) => self.fail(ErrorKind::Failed, error),
             (false, _) => {

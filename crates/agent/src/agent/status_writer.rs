@@ -104,11 +104,14 @@ impl StatusWriter {
     fn away(&self, node: &Node) -> Vec<AwayHost> {
         // A leader cannot tell of its own silence.
         let (directive, leader) = (node.directive(), node.awaited_leader().map(|it| (it.machine, Absence::Silent)));
+        // An excuse lasts until the next attempt, even if the host is back and well by then.
+        let is_back =
+            |machine| directive.catch_up.iter().flat_map(|order| &order.joiners).any(|it| it.machine == machine);
         let away = |&(machine, absence): &(u16, Absence)| AwayHost {
             machine,
             host: node.config().host(machine).into(),
             absence,
-            why: directive.excuses.get(&machine).filter(|_| absence == Absence::LeftOut).cloned(),
+            why: directive.excuses.get(&machine).filter(|_| absence == Absence::LeftOut && !is_back(machine)).cloned(),
         };
         leader.iter().chain(&directive.absences).map(away).collect()
     }

@@ -8,7 +8,7 @@ use hashferry_control::{Step, Task};
 use serde::Serialize;
 
 use super::status::Away;
-use super::{Count, Report, Table, time_left};
+use super::{Count, Report, Table, counted, time_left};
 
 pub const PHASES: [&str; 10] = [
     "gathering",
@@ -112,7 +112,7 @@ impl Host {
         };
         let memory = fill("memory", self.memory_bytes, self.memory_limit_bytes);
         let disk = fill("disk", self.disk_bytes, self.disk_limit_bytes);
-        format!("{}, {} ranks{memory}{disk}", self.state.replace('_', " "), self.ranks)
+        format!("{}, {}{memory}{disk}", self.state.replace('_', " "), counted(self.ranks, "rank"))
     }
 }
 
@@ -147,13 +147,14 @@ impl Report for Live {
         }
         let (commit, save) = (self.commit_age_seconds, self.save_age_seconds);
         table.row("age", format_args!("{commit:.0} s since a commit, {save:.0} s since a commit or a save"));
-        self.ranks_with_one_copy.iter().for_each(|ranks| table.row("one copy", format_args!("{ranks} ranks")));
+        self.ranks_with_one_copy.iter().for_each(|ranks| table.row("one copy", counted(*ranks, "rank")));
         if let Some(seconds) = self.mean_answer_seconds {
             table.row("answers", format_args!("{}, in a mean of {seconds:.3} s", Count(self.answers)));
         }
         if let Some(SlowestRank { rank, host, busy, typical_busy, is_slow }) = &self.slowest_rank {
             let [busy, typical] = [busy, typical_busy].map(|share| 100.0 * share);
-            let text = format_args!("rank {rank} on {host} works {busy:.0}% of the time, and most {typical:.0}%");
+            let text =
+                format_args!("rank {rank} on {host} works {busy:.0}% of the time, and a typical one {typical:.0}%");
             table.row(if *is_slow { "slow rank" } else { "busiest rank" }, text);
         }
         self.hosts.iter().for_each(|host| table.row(format_args!("host {}", host.host), host.text()));

@@ -34,6 +34,12 @@ pub fn json(report: &impl Serialize) -> String {
     serde_json::to_string(report).expect("reports have only text keys")
 }
 
+/// A count with its noun, such as "1 rank" or "2 ranks".
+fn counted(count: impl Into<u64>, noun: &str) -> String {
+    let count = count.into();
+    format!("{count} {noun}{}", if count == 1 { "" } else { "s" })
+}
+
 /// Labelled lines, with their texts aligned.
 #[derive(Default)]
 pub struct Table(Vec<(String, String)>);

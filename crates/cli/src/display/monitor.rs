@@ -166,7 +166,7 @@ impl Monitor {
         if self.bar.is_hidden() {
             self.last_line = Instant::now();
             let step = step.map(|step| format!("; {step}")).unwrap_or_default();
-            return self.line(format!("{:.0}%, {}{text}{step}", 100.0 * share, left.unwrap_or_default()));
+            return self.line(format!("{}{}{text}{step}", percent(progress, share), left.unwrap_or_default()));
         }
         let has_estimate = left.is_some();
         let latest = left.map(|text| (text, Instant::now()));
@@ -206,5 +206,26 @@ fn share_done(progress: &Progress) -> f64 {
 /// Short enough to follow the bar on a terminal of 80 columns.
 fn position(progress: &Progress) -> String {
     let Progress { round, committed_round, terms, rss_bytes, .. } = *progress;
-    format!("round {round}, commit {committed_round}, {} terms, {}", Count(terms), ByteSize(rss_bytes))
+    let terms = if terms > 0 { format!("{} terms, ", Count(terms)) } else { String::new() };
+    format!("round {round}, commit {committed_round}, {terms}{}", ByteSize(rss_bytes))
+}
+
+/// Empty if the solver has not said how far it is.
+fn percent(progress: &Progress, share: f64) -> String {
+    let is_known = progress.step.is_some() || progress.work_total > 0;
+    if is_known { format!("{:.0}%, ", 100.0 * share) } else { String::new() }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_progress_line_has_only_what_the_solver_has_said() {
+        let line = |progress: &Progress| percent(progress, share_done(progress)) + &position(progress);
+        let silent = Progress { round: 9, committed_round: 7, rss_bytes: 2 << 20, ..Progress::default() };
+        assert_eq!(line(&silent), "round 9, commit 7, 2.0 MiB");
+        let told = Progress { terms: 1500, work_done: 1, work_total: 4, ..silent };
+        assert_eq!(line(&told), "25%, round 9, commit 7, 1,500 terms, 2.0 MiB");
+    }
 }

@@ -1,10 +1,10 @@
 //! A job as `status` and `--metrics` show it.
 
 use bytesize::ByteSize;
-use hashferry_agent::{Absence, AwayHost, Fault, Overview, State, Status};
+use hashferry_agent::{Absence, Activity, AwayHost, Fault, Overview, State, Status};
 use serde::Serialize;
 
-use super::{Count, Live, Report, Table, step_text};
+use super::{Count, Live, Report, Table, counted, step_text};
 
 #[derive(Serialize)]
 pub struct Seen {
@@ -106,7 +106,10 @@ impl Report for Seen {
         table.row("terms", Count(self.terms));
         table.row("memory", format_args!("{} in the largest process seen", ByteSize(self.rss_bytes)));
         table.row("disk", ByteSize(self.disk_bytes));
-        table.row("attempts", format_args!("{}, with {} restarts in the last launch", self.epoch, self.restarts));
+        table.row(
+            "attempts",
+            format_args!("{}, with {} in the last launch", self.epoch, counted(self.restarts, "restart")),
+        );
         if let Some(culprit) = &self.culprit {
             table.row(if self.state == "waiting" { "waiting for" } else { "last fault" }, &culprit.message);
         }
@@ -127,6 +130,7 @@ impl Seen {
         if status.state == State::Finished {
             (status.progress.work_done, status.progress.step) = (status.progress.work_total, None);
         }
+        status.progress.step.take_if(|_| overview.as_ref().is_some_and(|it| it.activity == Activity::Idle));
         let away = Vec::from_iter(status.away.into_iter().map(Away::from));
         Self {
             live: overview.map(|overview| Live::new(overview, status.progress.step, &away)),

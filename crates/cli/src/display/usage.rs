@@ -80,8 +80,7 @@ impl Usage {
 impl Report for Usage {
     fn add_rows(&self, table: &mut Table) {
         let Self { processes, machines, restarts, resumed_from_round, .. } = *self;
-        let plural = if machines == 1 { "" } else { "s" };
-        table.row("processes", format_args!("{processes} on {machines} machine{plural}"));
+        table.row("processes", format_args!("{processes} on {}", super::counted(machines, "machine")));
         let (max, median) = (ByteSize(self.exact_peak_rss_bytes.max), ByteSize(self.exact_peak_rss_bytes.median));
         table.row("peak memory", format_args!("{max} in the worst process, {median} in the median one"));
         let (routing, traffic) = (ByteSize(self.routing_bytes.max), ByteSize(self.traffic_bytes.max));

@@ -11,10 +11,13 @@ pub fn update_progress(directive: &mut Directive, works: &[(&Report, &Work)]) {
     let crews = || works.iter().map(|(_, work)| &work.crew);
     if let Some(progress) = crews().filter_map(|crew| crew.progress).reduce(Progress::merge) {
         let committed_round = directive.progress.committed_round;
-        directive.progress = Progress { committed_round, round: progress.round.max(committed_round), ..progress };
+        let round = progress.round.max(committed_round).max(directive.commits.resumed_round);
+        directive.progress = Progress { committed_round, round, ..progress };
     }
+    // While rank 0 waits for a request, all others wait for rank 0, and nothing is amiss.
+    let most = if crews().any(|crew| crew.is_idle) { 0 } else { MAX_SHOWN_WAITS };
     directive.waits =
-        crews().flat_map(|crew| crew.stuck.iter()).map(|stuck| (stuck.rank, stuck.on)).take(MAX_SHOWN_WAITS).collect();
+        crews().flat_map(|crew| crew.stuck.iter()).map(|stuck| (stuck.rank, stuck.on)).take(most).collect();
 }
 
 /// The fingerprint that all ranks gave.
@@ -61,4 +64,20 @@ pub fn outcome(config: &Config, works: &[(&Report, &Work)], restarts: u32, resum
         disk_bytes: crews().map(|crew| crew.disk_bytes).sum(),
         agent_peak_rss_bytes: crews().map(|crew| crew.agent_peak_rss_bytes).max().unwrap_or(0),
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn ranks_that_have_resumed_from_a_save_are_not_shown_behind_it() {
+        let (mut directive, report, mut work) = (Directive::default(), Report::default(), Work::default());
+        (directive.progress.committed_round, directive.commits.resumed_round) = (23, 143);
+        for (seen, shown) in [(0, 143), (150, 150)] {
+            work.crew.progress = Some(Progress { round: seen, ..Progress::default() });
+            update_progress(&mut directive, &[(&report, &work)]);
+            assert_eq!((directive.progress.round, directive.progress.committed_round), (shown, 23));
+        }
+    }
 }

@@ -250,6 +250,7 @@ pub fn fill_until_left_out(mounts: &Namespace, reader: &mut Running, sick: usize
         ask(reader, "[0.3, 0.4]");
         assert_eq!(ask(reader, POINT), answer);
     }
+    assert!(reader.stderr().contains("the disk is full"), "{}", reader.stderr());
     ballast.set_len(0).unwrap();
     answer
 }

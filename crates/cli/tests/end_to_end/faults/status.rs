@@ -1,4 +1,4 @@
-//! What `status` says of a job that has ended amid faults.
+//! What `status` says of a job amid faults, and after them.
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -6,7 +6,7 @@ use serde_json::{Value, json};
 use super::machines::Cluster;
 use super::namespace::Namespace;
 use super::{TIMEOUT, signal_all};
-use crate::support::{Scratch, eventually};
+use crate::support::{Port, Running, Scratch, eventually};
 
 const SERVE: &str = "solve three-qubits.json --points - --dir state/job";
 
@@ -86,4 +86,66 @@ fn any_machine_with_the_secret_sees_which_hosts_are_away() {
     cluster.finish();
     assert_eq!(cluster.scratch.json("status --dir disk-4")["away"], json!([]));
     cluster.scratch.run(&call).expect(1, &["no host of a running job"]);
+}
+
+/// A served job on five hosts at the default timeout, for which a host that is back waits before it gets its ranks.
+struct Served {
+    runs: Vec<Running>,
+    scratch: Scratch,
+    port: Port,
+}
+
+impl Served {
+    fn start() -> Self {
+        let mut served = Self { runs: Vec::new(), scratch: Scratch::new(), port: Port::claim() };
+        served.scratch.write("secret", "a secret that is long enough");
+        served.runs = (0..5).map(|machine| served.launch(machine)).collect();
+        served.runs[0].wait_for_log("serving clients");
+        served
+    }
+
+    fn call(&self) -> String {
+        format!("--hosts 127.0.1.[1-5] --port {} --secret-file secret", self.port)
+    }
+
+    fn launch(&self, machine: usize) -> Running {
+        self.scratch
+            .start(&format!("solve three-qubits.json -n 5 --serve {} --machine {machine} --dir {machine}", self.call()))
+    }
+
+    fn await_status(&self, what: &str, is_it: impl Fn(&Value) -> bool) -> Value {
+        eventually(what, || Some(self.scratch.json(&format!("status {}", self.call()))).filter(&is_it))
+    }
+}
+
+#[test]
+fn a_drained_host_that_is_back_is_no_longer_said_to_be_drained() {
+    let mut served = Served::start();
+    served.scratch.run("drain --dir 3").expect(0, &[]);
+    served.runs.remove(3).finish().expect(75, &[]);
+    served.await_status("the drain", |status| status["hosts"][3]["state"] == "drained" && status["phase"] == "idle");
+    served.runs.push(served.launch(3));
+    let back = served.await_status("the return", |status| status["hosts"][3]["state"] == "returning");
+    assert_eq!(back["hosts"][3]["ranks"], 0, "{back}");
+}
+
+#[test]
+fn an_idle_job_shows_its_terms_after_a_restart_and_no_step_or_waits() {
+    let mut served = Served::start();
+    let is_at_rest = |status: &Value| status["phase"] == "idle" && status["commit_age_seconds"].as_f64() > Some(3.0);
+    let before = served.await_status("a rest", is_at_rest);
+    served.runs[1].rank(1).signal(Signal::KILL);
+    served.runs[0].wait_for_log("resumed");
+    // Unlike the old ranks, the new ones have done no work.
+    let after = served.await_status("the new ranks", |it| is_at_rest(it) && it["work_total"] == 0);
+    for status in [after, before] {
+        assert_eq!([&status["terms"], &status["step"], &status["waits"]], [&json!(10), &Value::Null, &json!([])]);
+    }
+    let text = served.scratch.run(&format!("status {}", served.call())).stdout;
+    assert!(text.contains("with 1 restart in") && text.contains("present, 1 rank"), "{text}");
+}
+
+#[test]
+fn status_with_no_options_names_both_ways_to_find_a_job() {
+    Scratch::new().run("status").expect(2, &["--dir", "--hosts"]);
 }
