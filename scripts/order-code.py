@@ -5,7 +5,8 @@
     scripts/order-code.py target/release/hashferry target/debug/hashferry > order && mv order crates/cli/code-order.txt
 
 It runs a few jobs with a breakpoint on every function of some processes. That needs x86-64, nm, and leave to
-trace one's own children. The list serves any processor. A function that it lacks costs a process a page at most.
+trace one's own children. One job also needs user namespaces, and 8 GiB of memory. The list serves any processor.
+A function that it lacks costs a process a page at most.
 
 Names leave out the hashes, which change with the compiler, the profile and the dependencies. But many instances of a
 generic function differ in nothing else. Those of the first program are listed whole, and other builds do without.
@@ -22,6 +23,7 @@ import subprocess
 import sys
 import tempfile
 from collections import Counter, defaultdict
+from concurrent.futures import ProcessPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
@@ -42,6 +44,8 @@ END_OF_PHASE = re.compile("^main$|shed_finished_code|shed_last_stage")
 FIRST = "before main"
 NAMED = ["ising-1m", "zipf-100k", "xor-100k"]
 LARGE = "ising-10m"
+# Its build then lasts long enough for a few saves, and those get parity in place of second copies.
+SMALL_DISK, FEW_CORES = "4g", 4
 
 # Over 64 ranks on several machines, as where code is much of a rank.
 MANY_RANKS = "-n 66 --machines 6 --commit-interval 500ms"
@@ -56,6 +60,7 @@ SMALL_CACHES = "glibc.malloc.tcache_max=128:glibc.malloc.mxfast=0:glibc.pthread.
 
 TRACE_ME, CONTINUE, GET_REGISTERS, SET_REGISTERS, DETACH, SET_OPTIONS = 0, 7, 12, 13, 17, 0x4200
 FOLLOW_ALL, KILL_ON_EXIT, EXEC_EVENT, ANY_THREAD = 0x1E, 0x100000, 4, 0x40000000
+NEW_USERS_AND_MOUNTS = 0x10020000
 REGISTERS, INSTRUCTION_POINTER, BREAKPOINT = 27, 16, b"\xcc"
 
 ptrace = ctypes.CDLL(None).ptrace
@@ -217,21 +222,33 @@ def trials(binary: str) -> list[Trial]:
     ]
 
 
-def large_trials(binary: str) -> list[Trial]:
-    """Only their agents count. Those relay large spreads, sync files on several threads, and tidy up."""
+def run_on_small_disk(binary: str, trial: Trial, functions: Functions, port: int, folder: str) -> Calls:
+    """Call it in a process of its own, which gets its own mounts and few cores."""
+    maps = {"setgroups": "deny", "uid_map": f"0 {os.getuid()} 1", "gid_map": f"0 {os.getgid()} 1"}
+    if ctypes.CDLL(None).unshare(NEW_USERS_AND_MOUNTS):
+        raise OSError("there are no user namespaces")
+    for name, line in maps.items():
+        Path("/proc/self", name).write_text(line)
+    subprocess.check_call(["mount", "-t", "tmpfs", "-o", f"size={SMALL_DISK},mode=700", "small", folder])
+    os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[:FEW_CORES])
+    tempfile.tempdir = folder
+    return run(binary, trial, functions, port)
+
+
+def large_calls(binary: str, functions: Functions, port: int) -> list[Calls]:
+    """Those of agents that relay large spreads, sync files on several threads, tidy up and make parity. By trial."""
     job = json.loads(subprocess.check_output([binary, "example", LARGE]))
-    return [
-        Trial(job, "-n 144 --timeout 5min", REPLAYED, HOSTS),
-        Trial(job, "-n 280 --commit-interval 2s --timeout 5min", REPLAYED, MANY_HOSTS),
+    calls = [
+        run(binary, Trial(job, "-n 144 --timeout 5min", REPLAYED, HOSTS), functions, port),
+        run(binary, Trial(job, "-n 280 --commit-interval 2s --timeout 5min", REPLAYED, MANY_HOSTS), functions, port),
     ]
-
-
-def all_calls(binary: str, functions: Functions, port: int, is_first: bool) -> list[Calls]:
-    """By trial."""
-    calls = [run(binary, trial, functions, port) for trial in trials(binary)]
-    for trial in large_trials(binary) if is_first else []:
-        calls.append({call for call in run(binary, trial, functions, port) if call[1] in AGENT})
-    return calls
+    with tempfile.TemporaryDirectory() as folder, ProcessPoolExecutor(1) as apart:
+        trial = Trial(job, "-n 256 --machines 16 --timeout 5min", REPLAYED)
+        try:
+            calls.append(apart.submit(run_on_small_disk, binary, trial, functions, port, folder).result())
+        except (OSError, subprocess.CalledProcessError, SystemExit) as error:
+            print(f"the code for parity stays unordered: {error}", file=sys.stderr)
+    return [{call for call in of_trial if call[1] in AGENT} for of_trial in calls]
 
 
 def whole(symbol: str) -> str:
@@ -285,8 +302,9 @@ def main() -> None:
     running_trials = defaultdict[str, set[int]](set)
     for binary, functions in zip(args.programs, all_functions, strict=True):
         is_first = binary == args.programs[0]
-        by_trial = enumerate(all_calls(binary, functions, args.port, is_first))
-        for trial, (address, phase) in ((trial, call) for trial, calls in by_trial for call in calls):
+        by_trial = [run(binary, it, functions, args.port) for it in trials(binary)]
+        by_trial += large_calls(binary, functions, args.port) if is_first else []
+        for trial, (address, phase) in ((trial, call) for trial, calls in enumerate(by_trial) for call in calls):
             for symbol in functions[address]:
                 name = pattern(symbol) if symbol.startswith(("_ZN", "_R")) else members.get(symbol, "")
                 if namesakes[name] > 1 and name != symbol:
