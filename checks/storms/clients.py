@@ -54,7 +54,7 @@ class Dialogue:
             self.write({"grow": trial.steps[self.step], "at": "start"})
             self.step += 1
             return [0, self.step - 1]
-        if self.draw.random() < self.build_share:
+        if self.draw.random() < self.build_share and not trial.holds_builds:
             self.build = self.draw.randrange(len(trial.builds))
             trial.record.add("build", build=self.build)
             self.write(trial.build_line(self.build))

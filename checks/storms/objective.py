@@ -9,6 +9,7 @@ from collections.abc import Iterator
 from pathlib import Path
 from random import Random
 from signal import SIGCONT, SIGKILL, SIGSTOP
+from typing import Any
 
 import jobs
 from answers import Answer, differences, misestimates
@@ -57,73 +58,112 @@ def wrong_calls(
             yield from (f"ESTIMATE in call {number}: {what}" for what in misestimates(call))
 
 
-def hit(script: Launcher, machines: int, draw: Random) -> None:
-    """The script itself is killed only together with all that it has started."""
-    ranks, others = script.ranks(), script.pids()[2:]
-    way = draw.choice(["kill a rank"] * 3 + ["kill any", "pause", "kill all"] + ["cut"] * (machines > 1))
-    if not ranks or not others:
-        return
-    SEEN[way] += 1
-    script.record.add("fault", name=way)
-    if way == "cut":
-        with filtered(0, both_ways(draw.randrange(machines))):
-            time.sleep(draw.choice([0.3, 2, 7]))
-    elif way == "pause":
-        send(victim := [draw.choice(others)], SIGSTOP)
-        time.sleep(draw.choice([0.3, 2, 7]))
-        send(victim, SIGCONT)
-    elif way == "kill all":
-        script.kill()
-    else:
-        send([draw.choice(ranks if way == "kill a rank" else others)], SIGKILL)
+class Script:
+    """One run of the optimiser, on the first of some hosts. The others run the plain command."""
+
+    def __init__(self, new: Path, folder: Path, record: Record, hosts: int, settings: dict[str, Any]) -> None:
+        self.new, self.folder, self.record, self.processes = new, folder, record, settings["processes"]
+        self.lines, self.addresses = list[str](), max(hosts, settings.get("machines", 1))
+        names = ",".join(f"127.0.0.{host + 1}" for host in range(hosts))
+        self.options = f"--hosts {names} --port 22000 --secret-file secret".split() * (hosts > 1)
+        options = [*settings.get("options", []), *self.options, *["--machine=0"] * (hosts > 1)]
+        program = [sys.executable, str(Path(__file__).with_name("optimiser.py"))]
+        command = [*program, json.dumps(settings | {"options": options})]
+        self.launchers = {0: Launcher(command, folder, record, 0, self.lines.append)}
+        for host in range(1, hosts):
+            self.start(host)
+
+    def start(self, host: int) -> None:
+        words = f"solve job.json -n {self.processes} --points - --machine {host} --dir state/host-{host}"
+        command = [str(self.new), *f"{words} --timeout 5s --max-restarts 30".split(), *self.options]
+        launcher = self.launchers[host] = Launcher(command, self.folder, self.record, host, lambda _: None)
+        assert launcher.process.stdin
+        launcher.process.stdin.close()
+
+    def kill(self) -> None:
+        for launcher in self.launchers.values():
+            launcher.kill()
+
+    def hit(self, way: str, draw: Random) -> None:
+        """The script and its own launcher are killed only together with all the rest."""
+        ranks = [pid for launcher in self.launchers.values() for pid in launcher.ranks()]
+        if not (ranks and (others := self.launchers[0].pids()[2:])):
+            return
+        SEEN[way] += 1
+        self.record.add("fault", name=way)
+        seconds = draw.choice([0.3, 2, 7])
+        if way == "cut":
+            with filtered(0, both_ways(draw.randrange(self.addresses))):
+                time.sleep(seconds)
+        elif way == "pause":
+            send(victim := [draw.choice(others + ranks)], SIGSTOP)
+            time.sleep(seconds)
+            send(victim, SIGCONT)
+        elif way.endswith("a host"):
+            self.launchers[host := draw.randrange(1, len(self.launchers))].kill()
+            if way == "wipe a host":
+                shutil.rmtree(self.folder / f"state/host-{host}")
+            time.sleep(seconds)
+            self.start(host)
+        elif way == "kill all":
+            self.kill()
+        else:
+            send([draw.choice(ranks if way == "kill a rank" else others)], SIGKILL)
+
+    def follow(self, ways: list[str], has_metrics: bool, draw: Random) -> Iterator[str]:
+        """Takes a fault from the list after some of the calls, until the script has ended."""
+        count, since = 0, time.time()
+        while not self.launchers[0].has_ended() and time.time() < since + PATIENCE_S:
+            time.sleep(draw.uniform(0, 0.1))
+            if len(self.lines) > count:
+                count, since = len(self.lines), time.time()
+                if has_metrics and (page := scrape(0)):
+                    SEEN["pages"] += 1
+                    yield from (f"METRICS {what}" for what in oddities(page, self.processes))
+                if ways and draw.random() < 0.4:
+                    self.hit(ways.pop(), draw)
+        if not self.launchers[0].has_ended():
+            yield f"STUCK after call {count}"
+        elif (status := self.launchers[0].process.returncode) and not self.launchers[0].is_killed:
+            yield f"STATUS {status} after call {count}"
+        self.kill()
 
 
 def check(name: str, new: Path, trusted: Path, released: Path, folder: Path) -> Iterator[str]:
     draw = Random(name)
     while (job := jobs.circuit(draw))["qubits"] > 1024 or any("noise" in gate for gate in job["gates"]):
         pass
-    job = with_estimate(name, jobs.sized(trusted, job | {"preparation": []}, draw.choice([5_000, 30_000]), folder))
+    hosts = draw.choice([3, 4, 5]) if "hosts" in name else 1
+    job |= {"preparation": []} | ({"errors": True} if hosts > 1 else {})
+    job = with_estimate(name, jobs.sized(trusted, job, draw.choice([5_000, 30_000]), folder))
     sites = sorted({int(word[1:]) for gate in job["gates"] for word in gate.get("pauli", "").split()})
-    pool = [[{"pauli": jobs.string(draw, sites, 2), "coefficient": 1.0}] for _ in range(12)]
+    # On several hosts it takes no other gates.
+    pool = [[{"pauli": jobs.string(draw, sites, 2), "coefficient": 1.0}] for _ in range(12 * (hosts == 1))]
     (folder / "job.json").write_text(json.dumps(job))
     (folder / "pool.json").write_text(json.dumps(pool))
-    processes = draw.choice([1, 2, 3, 5, 8, 17])
-    machines, record = draw.randint(1, min(processes, 5)), Record(folder / f"{name}.jsonl")
-
-    def start(lines: list[str], **settings: object) -> Launcher:
-        script = [sys.executable, str(Path(__file__).with_name("optimiser.py"))]
-        return Launcher([*script, json.dumps({"processes": processes, **settings})], folder, record, 0, lines.append)
-
-    calm = list[str]()
-    (script := start(calm)).thread.join()
-    if script.process.returncode:
-        yield f"STATUS {script.process.returncode} with no fault: {record.events[-2]}"
-        return
-    yield from wrong_calls(list(map(json.loads, calm)), pool, new, trusted, folder)
+    (folder / "secret").touch(0o600)
+    (folder / "secret").write_text(draw.randbytes(16).hex())
+    processes, record = max(hosts, draw.choice([1, 2, 3, 5, 8, 17])), Record(folder / f"{name}.jsonl")
+    settings = {"processes": processes, "dir": "state/host-0", "timeout": 5, "max_restarts": 30}
 
     shutil.rmtree(folder / "state", ignore_errors=True)
-    faults_left, lines, options = 8, list[str](), ["--metrics", "127.0.0.1:9464"] * ("metrics" in name)
-    while len(lines) < len(calm):
-        lines = []
-        script = start(lines, dir="state", machines=machines, timeout=5, max_restarts=30, options=options)
-        count, since = 0, time.time()
-        while not script.has_ended():
-            time.sleep(draw.uniform(0, 0.1))
-            if len(lines) > count:
-                count, since = len(lines), time.time()
-                if options and (page := scrape(0)):
-                    SEEN["pages"] += 1
-                    yield from (f"METRICS {what}" for what in oddities(page, processes))
-                if faults_left and draw.random() < 0.4:
-                    hit(script, machines, draw)
-                    faults_left -= 1
-            elif time.time() > since + PATIENCE_S:
-                script.kill()
-                yield f"STUCK after call {count}"
-                return
-        differing = [number for number, (one, other) in enumerate(zip(lines, calm, strict=False)) if one != other]
+    calm = Script(new, folder, record, hosts, settings)
+    if found := list(calm.follow([], False, draw)):
+        yield from (f"{what}, with no fault" for what in found)
+        return
+    yield from wrong_calls(list(map(json.loads, calm.lines)), pool, new, trusted, folder)
+
+    shutil.rmtree(folder / "state")
+    settings |= {"options": ["--metrics", "127.0.0.1:9464"] * ("metrics" in name)}
+    settings |= {"machines": draw.randint(1, min(processes, 5))} if hosts == 1 else {}
+    ways = ["kill a rank"] * 3 + ["kill any", "pause", "kill all"] + ["kill a host"] * 2 * (hosts > 1)
+    ways = draw.choices(ways + ["cut"] * (settings.get("machines") != 1), k=8)
+    ways[-3:-3] = ["wipe a host"] * (hosts > 1)
+    lines = list[str]()
+    while not found and len(lines) < len(calm.lines):
+        script = Script(new, folder, record, hosts, settings)
+        found, lines = list(script.follow(ways, "metrics" in name, draw)), script.lines
+        pairs = enumerate(zip(lines, calm.lines, strict=False))
+        found += [f"BITS of call {number} at P={processes}" for number, (one, other) in pairs if one != other][:1]
         SEEN["calls to the bit"] += len(lines)
-        yield from (f"BITS of call {number} at P={processes} on {machines}" for number in differing[:1])
-        if differing or (script.process.returncode and not script.is_killed):
-            yield from [f"STATUS {script.process.returncode}: {record.events[-2]}"] * (not differing)
-            return
+    yield from found

@@ -31,6 +31,9 @@ with hashferry.Objective("job.json", **settings) as objective:
     for side in ("end", "start", "end"):
         point = scipy.optimize.minimize(ask, objective.parameters, jac=True, method="L-BFGS-B", options={"maxfun": 6}).x
         show("evaluate", **vars(objective.evaluate(point)))
+        if not pool:
+            ask(np.roll(point, 1))
+            continue
         slopes = objective.pool_slopes(pool, point, at=side)
         show("pool", slopes=slopes, side=side)
         objective.add(pool[int(abs(slopes).argmax())], at=side)

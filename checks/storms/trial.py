@@ -30,7 +30,7 @@ class Trial(Setting):
         self.launchers, self.askers = dict[int, Launcher](), dict[int, Launcher]()
         self.client_threads, self.away = list[threading.Thread](), set[int]()
         self.steps_answered, self.is_ending, self.is_over = 0, False, False
-        self.committed = 0
+        self.committed, self.holds_builds = 0, False
         # The present hosts, those that are lost for now, and the options of those that are started with `--join`.
         self.hosts, self.gone, self.roles = list(range(self.count)), set[int](), dict[int, str]()
         self.newest_host, self.joined_spares = self.count - 1, 0
@@ -160,7 +160,8 @@ class Trial(Setting):
 
     def progresses(self) -> Callable[[], bool]:
         seen, has_saved = len(self.record.events), self.logs(PROGRESS)
-        if self.way == "serve":
+        # On the slow network of `parity`, one `build` line can outlast all patience.
+        if self.way == "serve" and not self.has_parity:
             return lambda: self.has_grown() or sum(each["kind"] == "answer" for each in self.since(seen)) > 3
         return lambda: has_saved() or sum(each["kind"] == "answer" for each in self.since(seen)) > self.in_flight
 
@@ -183,10 +184,13 @@ class Trial(Setting):
 
     def settle(self) -> None:
         """Waits until every host runs ranks again, so that the job can afford to lose a disk."""
-        for _ in range(4):
+        for attempt in range(4):
+            # A host need not catch up with a state that changes faster than its slow link can follow.
+            self.holds_builds = self.has_parity and attempt > 0
             if self.wait(lambda: not self.idle_hosts(), self.timeout_s + (60 if self.has_parity else 12)):
                 self.await_progress()
                 if not self.idle_hosts() or self.has_finished():
+                    self.holds_builds = False
                     return
             elif len(idle := self.idle_hosts()) < len(self.workers()):
                 self.record.add("fault", name="restart idle hosts", hosts=idle)
@@ -197,7 +201,8 @@ class Trial(Setting):
     def finish(self) -> None:
         self.is_ending = True
         if self.way == "serve":
-            if not self.wait(lambda: not any(each.is_alive() for each in self.client_threads), PATIENCE_S):
+            seconds = PATIENCE_S * (4 if self.has_parity else 1)
+            if not self.wait(lambda: not any(each.is_alive() for each in self.client_threads), seconds):
                 raise Stuck("a client gets no reply")
             return
         while not self.has_finished():
