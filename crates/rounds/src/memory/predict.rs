@@ -18,8 +18,9 @@ use crate::limits::{
 /// The code, stack and fixed tables of a statically linked rank, whose code is mapped a page at a time.
 const PROCESS_BYTES: u64 = 1920 << 10;
 
-/// What a kernel maps besides, if it cannot map code a page at a time. That varies with how the program was linked.
-const UNUSED_CODE_BYTES: u64 = 3072 << 10;
+/// What a kernel maps besides, if it cannot map code a page at a time. That varies with how the program was linked, and
+/// by 0.4 MiB with where it is loaded.
+const UNUSED_CODE_BYTES: u64 = 3584 << 10;
 
 /// The most that such a rank holds before it can ask for that. It is gone before the job's data comes.
 const STARTING_BYTES: u64 = 2688 << 10;
