@@ -140,6 +140,10 @@ pub const JOURNAL_CHUNK_BYTES: usize = 64 << 10;
 /// Scratch that would free no more than this is left as it is, which spares a system call.
 pub const UNTRIMMED_BYTES: usize = 8 << 10;
 
+/// A process keeps this much of the small mappings that it has freed, with no charge. A round's records fill it at about a
+/// thousand, and then take as long as mapping them does.
+pub const SPARE_BYTES: usize = 16 << 10;
+
 /// About so much of what a small rank charges at its peak is never touched. Idle pages stay this far under that peak.
 pub const UNTOUCHED_BYTES: u64 = 128 << 10;
 

@@ -11,6 +11,7 @@ mod predict;
 mod process;
 mod seal;
 mod shelved;
+mod spare;
 
 pub use budget::{Budget, Reservation};
 pub use buffer::{Buffer, Plain};

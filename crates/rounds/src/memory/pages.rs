@@ -7,11 +7,11 @@ use std::ops::Range;
 use std::ptr::{self, NonNull};
 use std::slice;
 
-use hashferry_control::mapping::{Advice, advise, map_private, remap, unmap};
+use hashferry_control::mapping::{Advice, advise, map_private, remap};
 use hashferry_router::wire::Span;
 use hashferry_router::{BoxPages, SharedBox};
 
-use super::{Plain, peak};
+use super::{Plain, peak, spare};
 
 /// No page is smaller, so every mapping is aligned to this.
 const ALIGNMENT: usize = 4096;
@@ -93,7 +93,7 @@ impl Pages {
         }
         self.start = match (&mut self.shared, self.bytes) {
             (Some(shared), _) => shared.resize(bytes)?.unwrap_or(NOWHERE),
-            (None, 0) => map_private(bytes)?,
+            (None, 0) => spare::take(bytes).map_or_else(|| map_private(bytes), Ok)?,
             // SAFETY: this is the whole mapping, and `&mut self` rules out borrows of it.
             (None, old) => unsafe { remap(self.start, old, bytes) }?,
         };
@@ -165,12 +165,11 @@ impl Pages {
 
 impl Drop for Pages {
     fn drop(&mut self) {
-        if self.bytes > 0 {
-            peak::before_unmapping();
-        }
-        if self.bytes > 0 && self.shared.is_none() {
+        match self.shared {
+            _ if self.bytes == 0 => {}
+            Some(_) => peak::before_unmapping(),
             // SAFETY: this is the whole mapping, and no borrow of it outlives `self`.
-            unsafe { unmap(self.start, self.bytes) };
+            None => unsafe { spare::give(self.start, self.bytes) },
         }
     }
 }
