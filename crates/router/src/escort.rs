@@ -9,6 +9,7 @@ use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
 use crate::limits::{ESCORT_TURN, ESCORT_TURNS};
 use crate::shared::{Bells, Tally};
+use crate::slice;
 
 pub(crate) struct Escort {
     allowed: CpuSet,
@@ -20,6 +21,7 @@ pub(crate) struct Escort {
 
 impl Escort {
     pub fn new() -> Option<Self> {
+        slice::shorten();
         Some(Self { allowed: sched_getaffinity(None).ok()?, core: None, idle_turns: 0, since: Instant::now() })
     }
 

@@ -23,6 +23,7 @@ mod placement;
 mod polling;
 mod runs;
 mod shared;
+mod slice;
 mod socket;
 mod switch;
 mod thread;

@@ -265,6 +265,9 @@ pub const ESCORT_TURNS: u32 = 32;
 /// It keeps the core for so long while the rank has no news. Handing it over and getting it back costs about 5 µs.
 pub const ESCORT_TURN: Duration = Duration::from_micros(60);
 
+/// The time slice of a thread that polls, which is the least that the kernel takes. The usual one is up to 3 ms.
+pub const POLLING_SLICE: Duration = Duration::from_micros(100);
+
 /// A yield that takes this long has given the core to a task that computes. Sleeping would have cost less.
 pub const LONG_YIELD: Duration = Duration::from_millis(1);
 

@@ -5,12 +5,14 @@
 use std::time::{Duration, Instant};
 
 use crate::limits::{LONG_YIELD, LONGEST_BREAK, MOST_YIELDS_IN_A_BREAK};
+use crate::slice;
 
 /// Decides whether a thread that finds nothing to do looks again, or sleeps.
 #[derive(Default)]
 pub struct Polling {
     idle_since: Option<Instant>,
     crowding: Crowding,
+    has_yielded: bool,
 }
 
 impl Polling {
@@ -30,6 +32,9 @@ impl Polling {
         let now = Instant::now();
         let goes_on = now - *self.idle_since.get_or_insert(now) <= most && !self.crowding.forbids_polling(now);
         if goes_on {
+            if !std::mem::replace(&mut self.has_yielded, true) {
+                slice::shorten();
+            }
             // The core is ours only as far as this job knows.
             let helped_before = helper_time();
             std::thread::yield_now();
