@@ -99,12 +99,17 @@ impl<'a> BitReader<'a> {
 
     #[inline]
     fn peek(&self) -> u64 {
-        let rest = self.bytes.get(self.position / 8..).unwrap_or_default();
-        let word = match rest.first_chunk() {
-            Some(word) => u64::from_le_bytes(*word),
-            None => rest.iter().rfold(0, |word, &byte| word << 8 | u64::from(byte)),
-        };
-        word >> (self.position % 8)
+        let Some(last) = self.bytes.len().checked_sub(8) else { return self.peek_into_short() };
+        // Much of a light layer's record lies in its last word, so that takes no branch.
+        let first = last.min(self.position / 8);
+        let word = u64::from_le_bytes(*self.bytes[first..].first_chunk().expect("it is not past the last word"));
+        word.unbounded_shr((self.position - 8 * first).min(64) as u32)
+    }
+
+    #[cold]
+    fn peek_into_short(self) -> u64 {
+        let word = self.bytes.iter().rfold(0, |word, &byte| word << 8 | u64::from(byte));
+        word.unbounded_shr(self.position.min(64) as u32)
     }
 
     #[inline]
@@ -142,9 +147,12 @@ impl<'a> BitReader<'a> {
 
     #[inline]
     pub fn get_count(&mut self) -> usize {
-        let low_bits = self.peek().trailing_zeros().min(MAX_FIELD_BITS - 1);
+        let word = self.peek();
+        let low_bits = word.trailing_zeros().min(MAX_FIELD_BITS - 1);
         self.position += low_bits as usize + 1;
-        ((1 << low_bits | self.get(low_bits)) - 1) as usize
+        let low = if low_bits < MAX_FIELD_BITS / 2 { word >> (low_bits + 1) } else { self.peek() };
+        self.position += low_bits as usize;
+        (((1 << low_bits) - 1) + (low & ((1 << low_bits) - 1))) as usize
     }
 
     /// Skips what [`BitWriter::measured`] wrote, and returns where it starts.

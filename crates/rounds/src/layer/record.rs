@@ -204,7 +204,7 @@ fn read_hop(from: &mut BitReader<'_>, entries: usize, size: u32, route: &mut Rou
     if ways > 1 || merged > 0 {
         read_digits(from, entries, digit_bits(ways, merged), &mut route.digits)?;
         let counts = route.count_digits(ways + 1);
-        route.lanes[lanes_from..][..ways].iter_mut().zip(counts).for_each(|(lane, count)| lane.count = count);
+        route.lanes[lanes_from..][..ways].iter_mut().zip(&counts).for_each(|(lane, &count)| lane.count = count);
         check(counts[ways] == merged)?;
     }
     let hop = route.claim_hop(ways, Way::Narrow);

@@ -213,7 +213,8 @@ impl Links {
             return self.write_routed(outgoing);
         }
         // A bit for each ring on which no later frame may move.
-        let (mut moved, mut taken) = (self.write_routed(outgoing), 1u64 << self.port.router_ring());
+        let (mut moved, mut taken) =
+            (self.routed.is_writing() && self.write_routed(outgoing), 1u64 << self.port.router_ring());
         for transfer in &mut self.sends {
             if taken >> transfer.ring & 1 == 0 && !transfer.is_done() {
                 moved |= transfer.write(&mut self.port, outgoing);
@@ -232,7 +233,7 @@ impl Links {
             let bytes = if transfer.sized { transfer.bytes() } else { usize::MAX };
             self.port.prefetch(transfer.ring, bytes, prefetch_address);
         }
-        let (mut moved, mut taken) = (self.read_routed(inboxes)?, 1u64 << router);
+        let (mut moved, mut taken) = (self.routed.is_busy() && self.read_routed(inboxes)?, 1u64 << router);
         for index in 0..self.receives.len() {
             let transfer @ &Transfer { ring, partner, .. } = &self.receives[index];
             if taken >> ring & 1 == 0 && !transfer.is_done() {

@@ -210,6 +210,7 @@ impl Route {
         self.places.clear();
     }
 
+    #[inline]
     pub(crate) fn hop(&self, index: usize) -> Hop<'_> {
         let HopPlace { outbound, inbound, digits, merges, places, way } = self.hops[index].clone();
         Hop {

@@ -45,6 +45,9 @@ impl Ring {
         for piece in pieces.iter().filter(|piece| !piece.is_empty()) {
             let piece = &piece[..piece.len().min(room(self))];
             for (done, shared, bytes) in self.spans(self.mine, self.written, piece.len()) {
+                if bytes == 0 {
+                    break;
+                }
                 // SAFETY: `spans` stays in the ring, and the partner does not touch bytes that are not yet announced.
                 unsafe { ptr::copy_nonoverlapping(piece[done..].as_ptr(), shared, bytes) };
             }
@@ -77,6 +80,9 @@ impl Ring {
         for piece in pieces.iter_mut().filter(|piece| !piece.is_empty()) {
             let wanted = piece.len().min(available - total);
             for (done, shared, bytes) in self.spans(self.theirs, self.taken + total as u64, wanted) {
+                if bytes == 0 {
+                    break;
+                }
                 // SAFETY: `spans` stays in the ring, and the partner does not touch bytes that are not yet taken.
                 unsafe { ptr::copy_nonoverlapping(shared, piece[done..].as_mut_ptr(), bytes) };
             }
