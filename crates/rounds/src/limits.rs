@@ -128,8 +128,10 @@ pub const LOCAL_WORK_TIME: Duration = Duration::from_millis(1);
 pub const POLL_TIME: Duration = Duration::from_millis(2);
 
 /// How often a rank that shares a core lets the others run before it sleeps. A small exchange is over by then, and
-/// nobody has had to wake anybody.
-pub const CROWDED_YIELDS: u32 = 8;
+/// nobody has had to wake anybody. Among few ranks a turn comes round sooner, so it takes more of them.
+pub fn crowded_yields(machine_ranks: usize) -> u32 {
+    if machine_ranks <= 16 { 64 } else { 8 }
+}
 
 /// How often a rank that sleeps checks that its agent is still there.
 pub const HOLD_CHECK: Duration = Duration::from_millis(500);

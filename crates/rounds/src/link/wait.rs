@@ -6,7 +6,7 @@ use hashferry_router::wire::EVERYONE;
 
 use super::Links;
 use super::frame::Transfer;
-use crate::limits::{CROWDED_YIELDS, HOLD_CHECK, POLL_TIME};
+use crate::limits::{HOLD_CHECK, POLL_TIME, crowded_yields};
 use crate::{Error, Result};
 
 /// Looks at the rings between two system calls, while polling.
@@ -75,7 +75,7 @@ impl Links {
 
     #[inline(never)]
     fn yield_or_arm(&mut self, patience: &mut Patience) {
-        let takes_turns = self.own_core || patience.looks <= CROWDED_YIELDS;
+        let takes_turns = self.own_core || patience.looks <= crowded_yields(self.port.ring_count());
         patience.is_yielding = self.own_core && !self.routed.is_idle();
         if !(takes_turns && self.routed.is_idle() && self.yield_core()) {
             self.arm(patience);
