@@ -58,7 +58,7 @@ P is the number of processes, or *ranks*. `ising-91m` is the main job, with 91 m
 
 ### Rounds and the network
 
-- **Rounds:** [shift rounds and open rounds](two-kinds-of-round.md), [a bound on rounds that combine](crowded-rounds.md), [small exchanges within a machine](small-exchanges.md), [reductions that leave at once](prompt-reductions.md)
+- **Rounds:** [shift rounds and open rounds](two-kinds-of-round.md), [a bound on rounds that combine](crowded-rounds.md), [small exchanges within a machine](small-exchanges.md), [light layers against sparse MPI](light-layers.md), [reductions that leave at once](prompt-reductions.md)
 - **Layers:** [their record](layer-record.md), [layers on the disk](layers-on-disk.md), [replays that are bound by memory](memory-bound-replay.md), [lookups that are always right](lookups-that-are-right.md)
 - **The network:** [fewer wake-ups and packets](fewer-wakes-and-packets.md), [lost packets](slow-network.md), [checksums between machines](damaged-bytes.md), [choosing the interface and the cores](interfaces-and-cores.md)
 

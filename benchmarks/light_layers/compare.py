@@ -2,7 +2,8 @@
 """Times light layers against sparse MPI on the same links, and exits with 1 if their answers differ.
 
 It needs Open MPI. Each BUILD is a folder in which cargo has left `hashferry` and `libhashferry_c.a`, and they run in
-turn. A row is named LINK/P/SENDS, with `/idle` if a loop of idle priority runs on each core meanwhile.
+turn. A row is named LINK/P/SENDS, with `/idle` if a loop of idle priority runs on each core meanwhile. Times are for
+one layer, and the other figures for a whole job.
 """
 
 import argparse
@@ -110,9 +111,7 @@ def main() -> None:
     cores, builds = sorted(os.sched_getaffinity(0))[-options.cores :], [build.resolve() for build in options.builds]
     os.sched_setaffinity(0, cores)
 
-    print(
-        "| row | program | replay, µs a layer | over MPI | build, µs a layer | over MPI | CPU s | sleeps | preemptions |"
-    )
+    print("| row | program | replay, µs | over MPI | build, µs | over MPI | CPU s | sleeps | preemptions |")
     print("| --- | --- |" + " --: |" * 7)
     with tempfile.TemporaryDirectory() as name:
         twin, headers = compiled("mpicxx", "on_mpi.cpp", Path(name, "mpi")), f"-I{HERE}/../../crates/c/include"

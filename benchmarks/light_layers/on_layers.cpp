@@ -23,9 +23,10 @@ public:
 
     void replay(size_t layer, bool is_forward, auto&& read, auto&& add) {
         const hf::Direction direction = is_forward ? hf::Direction::forward : hf::Direction::backward;
-        auto travelling = world_.gather<double>(layers_[layer], direction, [&](hf::Entries ends, std::span<double> out) {
-            for (size_t at = 0; at < out.size(); at++) out[at] = read(ends.slots[at]);
-        });
+        auto travelling =
+            world_.gather<double>(layers_[layer], direction, [&](hf::Entries ends, std::span<double> out) {
+                for (size_t at = 0; at < out.size(); at++) out[at] = read(ends.slots[at]);
+            });
         travelling.scatter([&](hf::Entries ends, std::span<const double> in) {
             for (size_t at = 0; at < in.size(); at++) add(ends.slots[at], in[at]);
         });

@@ -45,15 +45,11 @@ public:
         open_.clear();
         int staying = 0;
         for (const auto& [partner, start, count] : to.lanes)
-            if (partner == rank_)
-                staying = start;
-            else
-                MPI_Irecv(&in_[start], count, MPI_DOUBLE, partner, REPLAY, MPI_COMM_WORLD, &open_.emplace_back());
+            if (partner == rank_) staying = start;
+            else MPI_Irecv(&in_[start], count, MPI_DOUBLE, partner, REPLAY, MPI_COMM_WORLD, &open_.emplace_back());
         for (const auto& [partner, start, count] : from.lanes)
-            if (partner == rank_)
-                std::copy_n(&out_[start], count, &in_[staying]);
-            else
-                MPI_Isend(&out_[start], count, MPI_DOUBLE, partner, REPLAY, MPI_COMM_WORLD, &open_.emplace_back());
+            if (partner == rank_) std::copy_n(&out_[start], count, &in_[staying]);
+            else MPI_Isend(&out_[start], count, MPI_DOUBLE, partner, REPLAY, MPI_COMM_WORLD, &open_.emplace_back());
         MPI_Waitall(open_.size(), open_.data(), MPI_STATUSES_IGNORE);
         for (size_t at = 0; at < to.slots.size(); at++) add(to.slots[at], in_[at]);
     }
@@ -78,10 +74,8 @@ private:
         const int tag = layers_.size() % 2;
         open_.clear();
         for (const auto& [partner, start, count] : lanes)
-            if (partner == rank_)
-                arrived[rank_].assign(&keys[start], &keys[start] + count);
-            else
-                MPI_Issend(&keys[start], count, MPI_UINT64_T, partner, tag, MPI_COMM_WORLD, &open_.emplace_back());
+            if (partner == rank_) arrived[rank_].assign(&keys[start], &keys[start] + count);
+            else MPI_Issend(&keys[start], count, MPI_UINT64_T, partner, tag, MPI_COMM_WORLD, &open_.emplace_back());
         MPI_Request barrier;
         for (int are_sent = 0, is_over = 0; !is_over;) {
             int has_come = 0, count = 0;
