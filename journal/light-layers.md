@@ -60,6 +60,18 @@ Other work, before and with the first three changes. All but the last two rows a
 
 The hypervisor took a fifth of the time in the last two rows.
 
+The manual's quiet rows are from the same runs. They had all four changes on, and two that gained nothing: the fetch at the first look, and no yield between the halves.
+The product itself was timed only on the *busy* machine, at a load of 300 to 450, against the code before. These are medians of three:
+
+| row | replay: before, now, MPI | build: before, now, MPI |
+| --- | --- | --- |
+| `memory/16/100` | 81, 49, 59 | 1,160, 171, 558 |
+| `memory/64/4` | 2,290, 1,230, 366 | 6,660, 3,300, 2,360 |
+| `memory/64/100` | 4,760, 2,820, 1,590 | 8,000, 3,670, 9,930 |
+| `tcp/4/100/idle` | 165, 103, 47 | 331, 228, 167 |
+
+There the propagator at P = 64 took 163 and 146 ms a gradient, and 6.2 and 6.3 CPU s. Its answers at P = 16, and those of the trial's solver on both links, kept their bits.
+
 ## What gained nothing
 
 | attempt | row | without, with |
