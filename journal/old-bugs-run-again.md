@@ -84,6 +84,18 @@ Four more were about a cut between the reader of the points and the host of rank
 
 **When a change deletes a test that an entry names, ask whether the bug can still happen.** This list took one search to make, and held both of the bugs that had come back.
 
+## A second run
+
+After the three fixes, all 403 ran again with their ports, on a debug build of `ac87911f` with the last of them, at a load average of 93 to 833. 395 passed, and no bug had come back.
+
+| the other eight | scripts | what showed it |
+| --- | --: | --- |
+| the last three of the open bugs above | 3 | |
+| an agent over 4 MiB outweighs its ranks, which is a known bug | 1 | A debug build of `945eb5a1` shows it too. Its release build stays at 3 MiB, and passes |
+| a script's time limit ran out | 2 | At a load of 360 to 400, in turn with `945eb5a1`: one passed on both, in 97 s and 94. The other ran out on both, and passed with a longer limit |
+| `--fit` stopped with 75 after six interruptions of a rung, as it is meant to | 1 | It passed in a further run |
+| the port that fills a disk looked for a data file too early | 1 | It passed once it waited for a save |
+
 ## Stalls
 
 Eight more scripts show [how one sick host stalled `6feeafd2`](sick-hosts.md). All eight pass on a debug build with the first two fixes above. These are single runs on five hosts, at a load average of 320 to 760.
