@@ -82,7 +82,7 @@ P is the number of processes, or *ranks*. `ising-91m` is the main job, with 91 m
 ### Memory
 
 - **A rank:** [what it holds](what-a-rank-holds.md), [its resident code](rank-code-floor.md), [what gathered on one rank](what-gathered-on-one-rank.md), [keeping freed pages](keeping-freed-pages.md)
-- **An agent:** [as small as a rank](a-small-agent.md), [what an idle leader costs](merging-reports.md), [what it still holds](what-an-agent-still-holds.md)
+- **An agent:** [as small as a rank](a-small-agent.md), [what an idle leader costs](merging-reports.md), [what it still holds](what-an-agent-still-holds.md), [and at its peak](an-agent-at-its-peak.md)
 - **The peak:** [predicting it](predicting-memory.md), [measuring it](a-true-peak.md)
 
 ### Saving and recovery
