@@ -17,7 +17,7 @@ from programs import under_mpi
 from setting import Setting, Stuck
 
 PATIENCE_S = 90
-EXCUSES = re.compile("has taken the place of|is not on the job's list|which has 0 B free")
+EXCUSES = re.compile("has taken the place of|is not on the job's list|which has 0 B free|cannot join: .*No space left")
 MPI_BYTES = 24 << 20
 WAYS = {"pipe": " --points -", "file": " --points points", "serve": " --serve"}
 PROGRESS = re.compile(r"committed round|count saved|local save of|parity covers")
