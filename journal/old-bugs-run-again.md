@@ -80,9 +80,31 @@ One script rests on such a refusal, and rightly: default folders under `mpirun` 
 
 The entries in [bugs/](bugs/README.md) name 28 tests that `6feeafd2` had, and that are gone or renamed. One was that of the bug which came back.
 Four more were about a cut between the reader of the points and the host of rank 0, and went with the relay. A cut either way or both now costs about 3 s. But one that passes small packets
-[stopped the answers for good](bugs/a-client-kept-calling-on-a-way-that-drops-large-packets.md), which no script showed. That is fixed too. By their commits, the other 23 went with mechanisms that were replaced. They were not followed up.
+[stopped the answers for good](bugs/a-client-kept-calling-on-a-way-that-drops-large-packets.md), which no script showed. That is fixed too. The other 23 are below, and their entries now name today's tests.
 
-**When a change deletes a test that an entry names, ask whether the bug can still happen.** This list took one search to make, and held both of the bugs that had come back.
+A model that wrote none of the code read each removal beside the test that took its place. Where none had, it ran the scenario once on a release build of `8dc85656`, with hosts on loopback.
+
+| bug | tests | removed in | today |
+| --- | --: | --- | --- |
+| [A whole local save was dropped](bugs/N15-a-new-layout-dropped-a-whole-local-save.md) | 1 | `cecc6a64` | **Partly back.** `a_machine_that_returns_fetches_*` has the old case. But if that machine lacks the disk, the simulation goes back from round 9 to 5. It is now a known bug. |
+| A result was lost with [its folder](bugs/L8-the-default-folder-goes-before-the-result.md), or with [the others' parts](bugs/L17-hosts-removed-their-parts-before-the-result-was-printed.md) | 2 | `6f00e10a` | Cannot arise: several hosts need `--dir`, inside MPI too. Run with it: after a full standard output, and after a kill of the first host as it printed, the next launch gave the whole result. |
+| [Default folders could not be resumed](bugs/L10-default-folders-under-mpirun-cannot-be-resumed.md) | 1 | `6f00e10a` | Cannot arise: `several_hosts_need_a_dir_*` |
+| [A published line was erased or repeated](bugs/L17-a-second-publish-dropped-the-first.md) | 3 | `e49f834a` | All three are in `faults/keyed_lines.rs`, with keys. Two were expected failures, and pass. |
+| [A table was dealt out wrongly](bugs/W24-a-resize-guessed-what-state-meant.md) | 4 | `503bd48b` | Nothing is inferred. `a_table_leaves_one_rank_only_if_*` and `test_a_table_that_every_rank_holds_*` |
+| [A port ran a step twice](bugs/N9-a-port-with-a-missing-mark-ran-a-step-twice.md) | 1 | `3d998152` | `a_stored_folder_that_names_no_steps_*` has its cases, and more. |
+| [An heir brought its own module](bugs/W20-an-heir-brought-its-own-module.md) | 1 | `4191d3f9` | `test_an_heir_may_not_start_with_code_*` has the wrong answer. The sound twin is refused again, which was already a known bug. |
+| [A closed library was not checked](bugs/W22-a-childs-code-and-closed-libraries-were-not-checked.md) | 1 | `4191d3f9` | An expected failure, now fixed: `test_a_library_that_compiled_code_has_closed_*` |
+| [A ladder waited needlessly for a host](bugs/W27-a-lost-host-changed-the-answer-of-a-ladder.md) | 1 | `feb4677b` | It now waits [on purpose](bugs/a-ladder-ended-at-another-cut-off.md) if the others lack `--memory`. Run with room, and with no `--memory`: both took over in 4 s, with the undisturbed cut-offs and value. |
+| [A point went to a woken machine](bugs/H4-a-point-goes-to-a-woken-machine.md) | 1 | `1efc74eb` | `an_agent_that_opens_late_*` |
+| [Tapes never freed their layers](bugs/B1-two-tapes-never-free-their-layers.md) | 1 | `fa7f0ad9` | `drops_anywhere_*`, which now covers the disk too |
+| [An agent held copies of a pass](bugs/B13-the-agent-is-the-largest-process.md), and [a relay its row's traffic](bugs/H11-routers-held-memory-with-no-account.md) | 3 | `1f64dc6b` | `an_agent_holds_no_pass`, `a_router_holds_no_more_*` and `long_segments_arrive_*`. Run: the old test's agent takes 4.8 MiB, where it allowed 40. |
+| [The launcher grew with the machines](bugs/B13-the-agent-is-the-largest-process.md) | 1 | `a354608e` | `the_leader_and_the_launcher_hardly_grow_*` |
+| [A busy machine was taken for lost](bugs/B-a-take-over-came-late.md) | 1 | `22c9db78` | Narrowed [on purpose](sick-hosts.md). One machine's pauses of 2.5, 4.5 and 8 s now cost a restart. With 6.4 s for the last, or on several machines, they do not. |
+| [A sudden long step lost over 10 s](bugs/B6-a-sudden-long-step-lost-over-ten-seconds.md) | 1 | `4c2cc71f` | An expected failure, and still so. The manual states the true bound, and `steps_that_suddenly_grow_keep_the_exact_bound_*` tests it and the warning. |
+
+The entries also have about 150 names, mostly of tests, that neither `6feeafd2` nor today's code has. One test came and was renamed in between. The rest were not followed up.
+
+**When a change deletes a test that an entry names, ask whether the bug can still happen.** This list took one search to make, and held both of the bugs that had come back, and part of a third.
 
 ## A second run
 

@@ -16,5 +16,5 @@ The arena frees any ranges of handles in one pass, and moves the later records u
 The next commit writes the records after the first hole again. Drops at the ends cost what they did.
 
 ## The tests
-`drops_anywhere_leave_the_other_records_in_memory_and_in_the_next_image`, a property test, and
+`drops_anywhere_leave_the_other_records_in_memory_on_disk_and_in_the_next_image`, a property test, and
 `tapes_that_record_in_turn_free_all_their_layers`.

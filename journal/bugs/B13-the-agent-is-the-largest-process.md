@@ -53,7 +53,7 @@ On `ising-91m` the largest agent then took 24.2, 19.3 and 15.0 MiB from P = 512 
 **What failed.** Smaller parts for results gained nothing alone, and neither did giving received parts one size. One heap for all threads saved 2 MiB.
 Holding posts back until the sockets have room was not built: all ranks send to the lowest machine first, so its link would set the pace. So on a slow network a router can still hold two copies, for which ranks pay.
 
-**Tests.** `an_agent_takes_less_than_two_copies_of_what_its_ranks_send`, whose job takes 47 MiB and more on `df9c18b9`, and `a_router_whose_rank_is_late_passes_parts_on_and_gets_long_segments_in_slices`.
+**Tests.** One had a job whose agent takes 47 MiB and more on `df9c18b9`, and one a router with a late rank. Since `1f64dc6b`, they are `an_agent_holds_no_pass` and `a_router_holds_no_more_than_its_allowance_whoever_is_late_or_cut_off`.
 
 **Still open.** A router must hold all of a pass to sort it by source, so it outweighs a rank. It no longer takes 16 MiB more than a rank in a synthetic job of 5.5 million terms, so that script has made way for the first test above.
 
@@ -61,7 +61,7 @@ The leader grows by 1.1 to 1.2 MiB from 32 to 256 machines. It keeps each machin
 Boxing the fields for faults and sharing the empty lists saved 90 KiB in two runs, and left a growth of 0.97 and 1.05 MiB. That was not taken. Much more needs reports that are merged on their way up.
 
 **Earlier tests.** `crates/cli/tests/end_to_end/memory/agents.rs`, and `an_agent_gives_back_the_memory_that_its_ranks_no_longer_set_aside`.
-On `396046d6`, `agents_and_their_launcher_hardly_grow_with_the_machines` fails: the heap of the launcher grows from 3.4 to 6.7 MiB. `the_largest_process_falls_at_each_doubling` passes there too.
+On `396046d6`, the test that is now `the_leader_and_the_launcher_hardly_grow_with_the_machines` fails: the heap of the launcher grows from 3.4 to 6.7 MiB. `the_largest_process_falls_at_each_doubling` passes there too.
 
 ## Time
 

@@ -12,7 +12,7 @@ every step with about 1 s at risk.
 
 **What it costs.** Up to a hundredth of the run, and a `committed round` line each second while the state is small.
 
-**Test.** `steps_that_suddenly_take_nine_seconds_lose_about_ten`, in `crates/agent/src/protocol/pace_tests.rs`. Two tests there counted the cuts of a small
+**Test.** `steps_that_suddenly_take_nine_seconds_lose_about_ten`, in `crates/protocol/src/pace_tests.rs`. Two tests there counted the cuts of a small
 state, and [still do](N5-three-tests-had-become-looser.md).
 
 **What is left.** A state whose cut costs over 10 ms has up to 9 s at risk when a step begins. No pace can remove that. Two solvers that have taken the same
@@ -26,4 +26,4 @@ Spending the whole tenth was built, by setting `RUN_PER_TRIFLING_STALL` to 10 an
 | 0.5 s | 16.9 s | 14.0 s | 7.0% | 11.0% |
 
 So it keeps the bound only where a cut costs 0.1 s at most, and every job would pay its whole tenth for that, with nothing left for a slow cut. It was dropped.
-`known_issue_a_large_state_loses_about_ten_seconds_when_steps_suddenly_grow` shows it.
+The manual states the bound that holds, and `steps_that_suddenly_grow_keep_the_exact_bound_and_bring_a_warning_as_they_pass_ten_seconds` tests it.

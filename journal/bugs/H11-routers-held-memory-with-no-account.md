@@ -11,7 +11,7 @@ It passes them on whatever its own ranks are at. A relay that first waited for i
 
 **Cost.** Even traffic sends nothing new. Uneven traffic waits a round trip for each megabyte that passes one relay.
 
-**Tests.** `a_relay_holds_little_when_its_row_sends_to_one_column` and `parts_that_wait_for_their_turns_arrive_in_their_own_spread`, in the routers' simulation.
+**Tests.** `a_relay_holds_little_when_its_row_sends_to_one_column` and `long_segments_arrive_in_their_own_spread_among_frames_with_or_without_boxes`, in the routers' simulation. Since `1f64dc6b`, a relay stops reading instead, and there are no turns.
 
 ## Frames for a late rank
 

@@ -18,4 +18,5 @@ I first let them lend at once. That left both ends idle where leaving out the ot
 
 **Cost.** Each bystander takes one more attempt, and stays idle until the members change or its probation ends. The limit of four [went later](N14-jobs-stopped-though-they-could-go-on.md).
 
-**Tests.** `a_new_job_is_founded_with_no_ranks_on_a_machine_where_they_keep_dying` and `one_heir_without_disk_does_not_stop_a_take_over` in `crates/protocol/src/simulation/sickness.rs`. `if_both_ends_of_a_cut_have_an_only_copy_the_one_that_is_left_out_hands_its_over` and `rank_0_moves_if_its_machine_is_cut_from_a_reader_that_is_left_out` in `cuts.rs`.
+**Tests.** `a_new_job_is_founded_with_no_ranks_on_a_machine_where_they_keep_dying` and `one_heir_without_disk_does_not_stop_a_take_over` in `crates/protocol/src/simulation/sickness.rs`. `if_both_ends_of_a_cut_have_an_only_copy_the_one_that_is_left_out_hands_its_over` in `cuts.rs`.
+Since `1efc74eb`, the reader is a client, and the last case is `clients_that_cannot_reach_the_host_of_rank_0_go_through_another`.

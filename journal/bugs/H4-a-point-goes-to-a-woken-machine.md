@@ -25,5 +25,5 @@ Nothing.
 
 ## Tests
 
-`an_agent_that_asks_late_takes_no_request_from_another` in `crates/agent/src/launcher/requests.rs`. On real processes the
+`an_agent_that_opens_late_takes_no_request_from_another` in `crates/agent/src/clients/client.rs`. On real processes the
 pause must land between two points, so that case is no test.

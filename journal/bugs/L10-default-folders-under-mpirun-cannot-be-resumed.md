@@ -25,4 +25,4 @@ folder is there.
 
 ## Tests
 
-`the_default_folders_of_one_mpirun_have_one_name_and_resume_with_it` in `crates/cli/tests/end_to_end/launchers.rs`.
+Since `6f00e10a`, several hosts have no default folders, so this fix is gone. See `several_hosts_need_a_dir_unless_they_commit_nothing` in `crates/cli/tests/end_to_end/default_folders.rs`.

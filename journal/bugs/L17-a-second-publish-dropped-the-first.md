@@ -42,10 +42,10 @@ A call before that checkpoint is left out if the commit has a result. `builds_an
 ## A committed line was erased
 
 A model that read the rule of digits found that "mesh 2 has 6 cells" replaced the committed "mesh 1 has 3 cells", with status 0. Nothing in a line's text tells a new time from a new figure.
-The rule is gone: other bytes are always added, and such a solver's committed lines are never taken back. `a_new_line_that_differs_only_in_digits_replaces_nothing` failed before.
+The rule is gone: other bytes are always added, and such a solver's committed lines are never taken back. The test that failed before is now `a_line_that_only_a_new_job_publishes_outlives_a_crash`.
 
 The price is that a result with a time, between two commits of one state, is printed once more at each launch. To keep the old line and drop the new one would only lose the other line of the twin.
-The test which asked for one line is now `known_issue_so_is_one_with_other_bytes`.
+The test which asked for one line became an expected failure. [With keys](W-publish-repeated-or-dropped-a-line.md) it passes, as `a_result_between_two_commits_is_printed_once_at_any_size`.
 
 ## What has no fix
 
@@ -58,7 +58,7 @@ Before that round or safe point, these pairs make the same calls on the same com
 | the verdict of a finished phase, then a loop | a loop with no rounds, whose next verdict is the same |
 
 Going by the place of the call in the program was weighed. Under `test-resume` each attempt runs one step, so the loop calls from one place once in each attempt, just as the title does. A refusal would bar
-the sound twin's only resume. So other bytes are added, and equal ones are not. `known_issue_a_title_with_other_bytes_at_each_start_is_printed_once` shows the first pair.
+the sound twin's only resume. So other bytes are added, and equal ones are not. Keys have since told the pairs apart: `a_changed_title_is_printed_once_and_equal_lines_are_all_kept`.
 
 ## Tests
 

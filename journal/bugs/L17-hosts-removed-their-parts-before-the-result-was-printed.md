@@ -28,4 +28,4 @@ folders to remove.
 
 ## Tests
 
-`the_others_keep_their_parts_if_the_first_host_is_lost_as_it_prints` in `crates/cli/tests/end_to_end/default_folders.rs`.
+Since `6f00e10a`, several hosts need `--dir`, which is never removed, so this fix is gone. See `several_hosts_need_a_dir_unless_they_commit_nothing` in `crates/cli/tests/end_to_end/default_folders.rs`.

@@ -28,8 +28,8 @@ be printed there, it is the result that is kept, and not a folder that resumes.
 
 ## Tests
 
-`a_result_that_cannot_be_printed_can_be_had_from_its_folder` and `a_result_that_only_one_host_was_to_print_is_saved_if_that_fails`
-in `crates/cli/tests/end_to_end/output.rs`.
+`a_result_that_cannot_be_printed_can_be_had_from_its_folder` in `crates/cli/tests/end_to_end/output.rs`.
+Since `6f00e10a`, several hosts keep their folders, and no result is written twice: see `several_hosts_need_a_dir_unless_they_commit_nothing`.
 
 ## What failed
 

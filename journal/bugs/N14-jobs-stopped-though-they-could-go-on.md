@@ -78,7 +78,8 @@ Counting a wait for requests as progress caused this. The host of rank 0 calls t
 An attempt whose line from the reader breaks now counts as progress only if it has committed a new round or answered a line. That made such breaks add up in an idle job, however far apart they were.
 So the wait counts after all if the reader was heard on the line a timeout after it began. How long the line has been open would not do: one that passes only small packets lasts through any restore.
 
-**Tests.** `a_wait_on_a_line_that_never_opens_is_no_progress`, `breaks_of_a_line_that_has_worked_for_a_timeout_do_not_add_up`, and `a_line_has_lasted_only_if_*` in `crates/agent/src/agent/relay.rs`.
+**Tests.** That line and its three tests went in `1efc74eb`, and the reader is now a client. See `random_breaks_of_the_clients_links_lose_and_repeat_no_reply`, and `so_does_one_whose_way_to_that_host_drops_large_packets`
+in `crates/cli/tests/end_to_end/faults/clients.rs`.
 
 ## A host without its mount brought the advice to accept a loss
 

@@ -10,7 +10,10 @@
 
 **Cost.** One more attempt, and the save's copies.
 
-**Tests.** `a_crash_during_a_drain_keeps_the_local_save` and `a_machine_that_returns_gets_its_ranks_only_once_the_others_local_save_is_committed`, in `crates/protocol/src/simulation/local_saves.rs`. Both failed before.
+**Tests.** `a_crash_during_a_drain_keeps_the_local_save` in `crates/protocol/src/simulation/local_saves.rs`, and one that is now `a_machine_that_returns_fetches_only_what_the_save_has_changed` in `moved_saves.rs`. Both failed before.
+
+**It is partly back.** Since `cecc6a64`, the save follows the ranks. If the host that has returned lacks the disk for it, the job goes back to its commit, though the others hold the whole save.
+`a_disk_with_no_room_for_the_save_takes_the_job_back_to_its_commit` shows that. A host whose writes fail is left out, and the save stays. Treating a host that lacks the room likewise should mend it, and was not tried.
 
 ## What no schedule can keep
 

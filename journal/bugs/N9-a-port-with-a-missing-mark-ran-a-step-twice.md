@@ -25,4 +25,4 @@ To run the program again from its top would tell them apart, but repeats all the
 **What remains.** A step that is moved to before that checkpoint is skipped, and an unmarked one there may return a later value. The first has the faithful port of `x *= 2; checkpoint` for its twin, and
 the second that of `y = x; checkpoint`. The calls and the commit are the same, so no rule can take one and refuse the other.
 
-**Tests.** `a_stored_folder_between_single_steps_goes_on_only_if_the_marks_are_vouched_for`, and those after it, of which two are expected failures.
+**Tests.** `a_stored_folder_that_names_no_steps_goes_on_only_if_its_port_is_vouched_for`. Since `3d998152`, every such commit is refused without the setting, which covers the step that is moved to before the checkpoint too.

@@ -17,7 +17,7 @@ and Python's cache wipes a folder's move from them.
 
 **Cost.** About 1 KB for each rank in its first cut of an attempt, and at most 5 KB for the names. Each host lists up to 64 folders at a join.
 
-**Tests.** `test_an_heir_may_start_with_more_code_only_if_the_lost_host_had_it_too` and the four after it.
+**Tests.** `test_an_heir_may_not_start_with_code_that_the_lost_host_lacked`. Since `4191d3f9`, an heir's own choice is refused too, and `test_an_heir_may_start_with_other_code_by_its_own_choice` is an expected failure.
 
 **Still refused.** A start with other code, if a variable that the solver names or a wrapper's argument has changed too. A solver that chooses its code by that variable looks just the same.
 

@@ -17,7 +17,7 @@ It also refused the restart of a solver that had compiled its own kernel, and co
 
 **Cost.** Two `lstat` calls at the start of each Python in that environment.
 
-**Tests.** `test_a_module_of_a_child_with_variables_of_its_own_is_checked` and `known_issue_a_library_that_the_solver_has_closed_again_is_checked`.
+**Tests.** `test_a_module_of_a_child_with_variables_of_its_own_is_checked` and `test_a_library_that_compiled_code_has_closed_again_is_checked`, which has passed since `4191d3f9` traces what ranks open.
 
 **Still unseen.** What a child loads that is not this Python, since none of hashferry runs there. And a library that compiled code closes again.
 Only tracing opens would show either. The manual's three kinds of edit stay for [the same reason](../a-job-is-a-list.md#what-no-look-can-find).

@@ -23,9 +23,9 @@ At first only new keys were held against the hashes. A model that tested it foun
 A lone rank hashes each such key once more, and keeps 4 bytes for each record that has arrived, outside the budget.
 
 **Arrivals that were inserted twice** were then refused, since their hashes no longer followed those that were sent. A key that lies within the arrivals now counts once, in the order of its address.
-Copies have no such address, and count once if those of all records were inserted equally often. Both ways failed in `arrivals_that_are_inserted_twice_have_come_by_their_hash`. It costs a lone rank 16 bytes for each key of one call of `receive`.
+Copies have no such address, and count once if those of all records were inserted equally often. Both ways failed in a test. It costs a lone rank 16 bytes for each key of one call of `receive`.
 
-**What is open.** The heads of a chain's edges are some of its tails in their order, so they pass. `known_issue_the_heads_of_a_chain_have_not_come_by_their_hash` shows it.
+**What was open.** The heads of a chain's edges are some of its tails in their order, so they passed. [The inference is now gone](W-a-resize-dealt-out-neighbours.md), and `HASHFERRY_TRUST_TABLES` with it.
 
 **An attempt that was undone** is `aaf68e90`. It held each key within the arrivals against the hash of its own record, and then forgot it. A model that wrote none of the code found that the copies, judged alone, then passed easily:
 a table with one constant key beside the arrivals was dealt out, where it had been refused. The next try should check those keys and keep them in the sequence.
@@ -40,4 +40,4 @@ a table with one constant key beside the arrivals was dealt out, where it had be
 
 Dealing the keys out and refusing a later search for another rank's key was weighed. It misses a solver that only sums its column, and by then the old commit is gone.
 
-**Tests.** `a_lone_ranks_keys_are_dealt_out_only_if_they_came_by_their_hash` in Rust and Python, `test_a_resized_solver_takes_all_of_its_old_state_or_none`, `test_a_lone_ranks_table_of_its_own_moves_only_on_the_users_word`, and the cases `partial_sums_fill_their_type` and `two_tables_carry_the_layers`.
+**Tests.** `a_table_leaves_one_rank_only_if_nothing_was_inserted_or_it_is_owned`, `test_a_resized_solver_takes_all_of_its_old_state_or_none`, `test_a_table_that_every_rank_holds_does_not_leave_one_rank`, and the cases `partial_sums_fill_their_type` and `two_tables_carry_the_layers`.

@@ -33,4 +33,4 @@ The leader now marks each layout that a fault has shaped. In such a one, a host 
 
 A third way stayed open, until [one rule replaced all of this](a-ladder-ended-at-another-cut-off.md). If a host with less than `--memory` replaces the lost one, all hosts are there, just as in a job that was launched on them. To wait for a larger one would stop such jobs.
 
-**Tests.** `a_ladder_keeps_its_bits_through_a_host_that_is_lost_early` and `_late` replace an expected failure. `a_ladder_that_reaches_its_own_cut_off_goes_on_without_a_lost_host` guards against the needless wait. `a_fault_uses_one_of_a_rungs_repeats` failed without its fix.
+**Tests.** `a_ladder_keeps_its_bits_through_a_host_that_is_lost_early` and `_late` replace an expected failure. A third guarded against the needless wait, and went with that behaviour. `a_fault_uses_one_of_a_rungs_repeats` failed without its fix.

@@ -28,4 +28,4 @@ A link that really breaks between a slow reader and another host is no longer se
 
 ## Tests
 
-`or_to_a_reader_that_is_known_to_be_slow` in `crates/protocol/src/simulation/slowness.rs`, which also catches the planted `BlameFarEnd`.
+`or_to_the_end_that_is_known_to_be_slow_whether_or_not_it_reads_the_points` in `crates/protocol/src/simulation/slowness.rs`, which also catches the planted `BlameFarEnd`.
