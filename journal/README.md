@@ -120,6 +120,6 @@ The manual has today's figures, for [one machine](../docs/speed.md), [separate m
 - **One machine:** [the baseline](baseline.md), [with stages and routers](one-machine-figures.md), [optimising, noise and errors](figures-of-circuits.md), [where a build's time goes](where-a-build-goes.md), [against the peers, with shelves](one-machine-against-peers.md), [0.3.0 on a quiet host](a-quiet-host.md)
 - **A cluster on one host:** [the method](cluster-on-one-host.md), [the scale of 0.1.0](scale-in-namespaces.md)
 - **Separate machines:** [against 0.1.0](separate-machines.md) ([its records](separate-machines.jsonl)), [where a round's time goes](cost-of-a-round.md), [shelves, zones and rails](shelves-zones-and-rails-on-32-machines.md), [saves and sick hosts](saves-and-sick-hosts-on-separate-machines.md),
-  [ten billion terms](ten-billion-terms.md), [where a job's time goes](where-the-time-goes.md), [the new exchange](the-new-exchange-on-separate-machines.md), [a day's work](a-day-on-separate-machines.md)
+  [ten billion terms](ten-billion-terms.md) ([with parity](ten-billion-terms-with-parity.md)), [where a job's time goes](where-the-time-goes.md), [the new exchange](the-new-exchange-on-separate-machines.md), [a day's work](a-day-on-separate-machines.md)
 - **What safety costs a job without faults:** [the bug fixes](cost-of-the-fixes.md), [steps, errors and checksums](cost-of-steps-errors-and-checksums.md), [growth and guards](cost-of-growth-and-guards.md)
 - **Moved out of the manual:** [every run of recovery](recovery-runs.md), [what each fault cost](what-each-fault-cost.md), [figures of earlier releases](figures-of-earlier-releases.md)

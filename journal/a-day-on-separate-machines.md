@@ -69,3 +69,8 @@ What could still gain is to give slow machines fewer ranks once a long series ha
 ## The whole day
 
 The figure above is counted from short runs of one circuit. What does a whole day take, in turn with the release, and on circuits with an angle for each gate? On one host the ranks share 32 cores and wait for no network, so it needs the same 32 machines.
+
+## The question for 256 machines
+
+Nothing of the new exchange has run on more than 128 machines. Is `ising-91m` at P = 4,096 faster there than under the release, and than on 32 machines? And is its largest process as small as on one host, where links cost no time?
+With 16 ranks on each, that takes 256. The baseline is of an older commit and another hour, so both programs run in turn.

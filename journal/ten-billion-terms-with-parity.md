@@ -11,10 +11,55 @@ On one host, all machines share a disk, a page cache and a loopback, so a rebuil
 
 The victims and the moments are drawn before each run.
 
+## The calm rehearsal: `945eb5a1`
+
+It had 1,160,136,918 terms, and was served with default errors. The build took 690 s, the first answer 48 and the next 14 took 17 to 20. The fullest disk held 6.5 GB, or 89 bytes a term.
+That time is too long by some tens of seconds: to look for a failed call I traced the agents for 40 s, and the tracer took in their routers too. I also made the ranks nicer, two thirds of the way through.
+
 ## Why is parity slow?
 
 The calm run's first parity came after 392 s, and not after 120. It went at 20 to 30 MB/s. Is that for the small socket buffers, or because its threads get a seventeenth of the core? And did the first try fail?
 Loopback has no delay, so it cannot say. One set of eight machines can, with both changed between two orders of one build.
+
+| socket buffers | ranks | MB/s that a machine dealt out | orders |
+| --- | --- | --- | --: |
+| 256 KiB each way, as before | as nice as the agent | 20 to 31 | 6 |
+| 2 MiB | the same | 34 | 1 |
+| 256 KiB | `nice` 19 | 44 to 49 | 3 |
+| 2 MiB | `nice` 19 | 59 to 65 | 4 |
+
+The last two rows ran on eight of the rehearsal's machines each, so their processors differ from the first two's. Both causes were real. Its threads waited for the core ten times as long as they ran.
+
+**The first try had failed,** and had said nothing. In one of these builds all eight machines stood still in the exchange until its timeout of 30 s, while the job went on.
+I first looked for a cycle in the order of the chunks, and there is none. These were the only sockets with a receive buffer of a fixed size, and each kernel had dropped over 200 packets for lack of room in some socket.
+So the receive buffer now sizes itself, and a stalled link gives a warning. **That is the likely cause, not a proven one:** I never caught a stall with the sockets' state, and halving the buffers did not bring one on.
+
+I kept 1 MiB for sending and `nice` 10, on hosts with more ranks than cores. At 19, one process of another user could starve all 16 ranks. A process cannot become less nice again, so I checked what it costs later:
+`ising-91m` on 20 machines built in 41 to 44 s plain and 41 to 46 s at `nice` 10, and its gradients took 2.2 to 3.5 s and 2.3 to 3.2, in three runs each in turn. My hope that a router which goes first would speed those up was wrong too.
+
+## The rehearsal with losses
+
+It had that change. Each victim was cut off and killed, and its folder deleted. Seconds count from the strike.
+
+| lost | taken over | resumed | parity again | back where it was |
+| --- | --: | --: | --: | --: |
+| a rack of two, at 213 s | 29 | 67 | 126 | 175 |
+| a host, 156 s after that resume | 30 | 83 | 137 | 260 |
+| a host while serving | 29 | 69 | | that answer took 117 s for 20 |
+
+The build took 1,207 s. All eight answers had the calm run's bits, and the fullest disk held 87 bytes a term.
+
+**Why three minutes are missed.** While parity was renewed at 47 MB/s, the ranks got under a fifth of a machine's core. The kernel had 43% and interrupts 7%, the agent and the tunnel 14%, and the hypervisor took 22%. That is some 17 s of the core for each GB.
+A rebuild and the new parity after it move 2.3 GB each, so they take 40 to 60 s each, and the ranks hardly restore meanwhile. With 30 s to be sure of the loss, that is over two minutes before any work is redone.
+The second loss also made the job cover each save until it was past the lost one, which it does when attempts keep losing their work.
+
+Ideas that I weighed and did not build:
+
+| idea | would gain | why not |
+| --- | --- | --- |
+| Renew only the lost machine's parity | little | The heir must still take in a whole machine's bytes, and all wait for it. |
+| Take over after 4 s | 25 s | A needless take-over would cost minutes, and I have not measured how long sound machines fall silent here. |
+| Parity every 90 s | 15 s on average | It would cost a further tenth of every calm build. |
 
 ## The real run's question
 
