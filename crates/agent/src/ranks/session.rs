@@ -308,6 +308,10 @@ impl Session {
         let rank = self.shared.ranks[local_rank];
         let annex = match self.check_files(local_rank, &mut message) {
             Ok(annex) => annex,
+            // The check looks into the rank's process, and finds nothing there if that has just been killed.
+            Err(_) if matches!(message, ToAgent::Ready) && crate::system::has_lost_its_program(self.pid) => {
+                return Err(io::ErrorKind::UnexpectedEof.into());
+            }
             Err(refusal) => {
                 self.is_broken = true;
                 self.shared.tell(local_rank, News::Refused(refusal));

@@ -82,6 +82,11 @@ fn has_ended(pid: u32) -> bool {
     is_gone || stat_field(pid, pid, THREADS).is_some_and(|threads| threads == "1" && birth(pid).is_none())
 }
 
+/// That is the first sign of a process's end, before the kernel calls it ended.
+pub fn has_lost_its_program(pid: u32) -> bool {
+    fs::read_link(format!("/proc/{pid}/exe")).is_err_and(|error| error.kind() == std::io::ErrorKind::NotFound)
+}
+
 /// Whether this process, or one that its first thread has started, and so on, is suspended.
 pub fn is_any_suspended(pid: u32) -> bool {
     let children = || fs::read_to_string(format!("/proc/{pid}/task/{pid}/children")).unwrap_or_default();
