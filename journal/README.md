@@ -109,7 +109,7 @@ P is the number of processes, or *ranks*. `ising-91m` is the main job, with 91 m
 ### Tests and checks
 
 - **Tests:** [faults on real processes](fault-tests.md), [the time that they take](test-time.md), [tests made strict again](tests-made-strict-again.md), [a fault of the compiler](a-flag-that-was-2.md)
-- **Checks of whole jobs:** [the independent check](independent-check.md), [served jobs under faults](a-record-under-faults.md), [storms and power cuts](storms.md), [local saves](checking-local-saves.md), [the pace and the disk](faults-in-the-pace-and-the-disk.md), [storms on joins and solvers](storms-on-joins-and-solvers.md), [old bugs, run again](old-bugs-run-again.md)
+- **Checks of whole jobs:** [the independent check](independent-check.md), [served jobs under faults](a-record-under-faults.md), [storms and power cuts](storms.md), [local saves](checking-local-saves.md), [the pace and the disk](faults-in-the-pace-and-the-disk.md), [storms on joins and solvers](storms-on-joins-and-solvers.md), [storms in pairs](storms-in-pairs.md), [old bugs, run again](old-bugs-run-again.md)
 - **The code:** [one meaning for a word, and one copy of a rule](one-meaning-a-word.md)
 - **Checks of the manual:** [a port from it alone](independent-port.md), [running a job from it alone](operating-from-the-manual.md), [promises that became weaker](weaker-promises.md)
 

@@ -585,3 +585,21 @@ Thirty builds of the first job, with one flip each, all reported their flips. So
 Storms would have passed it, since they excuse restarts. They now flag that message.
 
 The first new forgery of `tenth` took its length from the judge's own allowance. A second model pointed out that a loosened judge would then pass unseen, so it now has the manual's rule written out.
+
+## Seed 64631, on the code of `588f403e`
+
+181 of 184 trials passed in 808 s, with 2,805 faults, and 824 of 824 forgeries were caught. No answer was wrong, and no commit was undone. The seed was drawn beforehand, and this was its first run.
+It had release programs and `--lanes 12` on 18 cores, with [storms](storms-in-pairs.md) on six others. The load was 6 to 105. The seven trials that judge time ran two at a time, and not alone.
+
+The five that had failed with seed 25786 all passed. The drain paused the answers for 0.1 s, which supports the guess that its 2.08 s were the machine's.
+
+| trial | what it showed | cause |
+| --- | --- | --- |
+| `witness-64631-8-0`, `edited` | Among kills in quick succession, a rank was named as `stalled`, since `/proc/PID/exe could not be checked`. That breaks statement 10. | The product's, by reading. An agent reads that link when a rank joins, and takes a dead rank's missing link for a failed look. The line came with `4191d3f9`, after the last release. |
+| `lossy` | With 30% of SYNs lost, a link that had not opened after 11 s cost a restart, at a `--timeout` of 30 s. A sound machine was left out. That breaks statement 12. | The product's. The same job was then launched 40 times with each build. `588f403e` restarted three times, after 5.7 to 7.7 s, and `6feeafd2` never. |
+
+The second is probably the price of mending a broken link in about 6 s: three lost SYNs in a row are 7 s of silence, and look the same. Three in 40 against none is too few to prove that by itself.
+It stays as a known bug, and statement 12 stays as it is. So a full run can fail on it.
+
+The first was then mended in `6b86b189`. On debug programs of that commit, both of its trials passed, and so did the 14 of `--quick`. That is a later run, and a race can pass by luck.
+The better evidence is that of the mend's author: 29 of 500 aimed kills were misnamed before it, and none after. The whole check was not run again.

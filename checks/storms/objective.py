@@ -23,6 +23,8 @@ from trial import PATIENCE_S
 SEEN = Counter[str]()
 # A point with a growth over 3 has strayed. Another job's growth can differ by a few percent.
 MOST_GROWTH = 3.3
+# One step of the optimiser can lead to thousands of times the terms. A draw that outgrows this is passed over.
+MEMORY = "200MiB"
 
 
 def plain_answer(binary: Path, processes: int, built: jobs.Job, point: list[float], folder: Path) -> Answer:
@@ -75,7 +77,7 @@ class Script:
 
     def start(self, host: int) -> None:
         words = f"solve job.json -n {self.processes} --points - --machine {host} --dir state/host-{host}"
-        command = [str(self.new), *f"{words} --timeout 5s --max-restarts 30".split(), *self.options]
+        command = [str(self.new), *f"{words} --timeout 5s --max-restarts 30 --memory {MEMORY}".split(), *self.options]
         launcher = self.launchers[host] = Launcher(command, self.folder, self.record, host, lambda _: None)
         assert launcher.process.stdin
         launcher.process.stdin.close()
@@ -144,12 +146,14 @@ def check(name: str, new: Path, trusted: Path, released: Path, folder: Path) -> 
     (folder / "secret").touch(0o600)
     (folder / "secret").write_text(draw.randbytes(16).hex())
     processes, record = max(hosts, draw.choice([1, 2, 3, 5, 8, 17])), Record(folder / f"{name}.jsonl")
-    settings = {"processes": processes, "dir": "state/host-0", "timeout": 5, "max_restarts": 30}
+    settings = {"processes": processes, "dir": "state/host-0", "timeout": 5, "max_restarts": 30, "memory": MEMORY}
 
     shutil.rmtree(folder / "state", ignore_errors=True)
     calm = Script(new, folder, record, hosts, settings)
     if found := list(calm.follow([], False, draw)):
-        yield from (f"{what}, with no fault" for what in found)
+        is_too_large = any("BudgetError" in event.get("line", "") for event in record.events)
+        SEEN["too large"] += is_too_large
+        yield from (f"{what}, with no fault" for what in found if not is_too_large)
         return
     yield from wrong_calls(list(map(json.loads, calm.lines)), pool, new, trusted, folder)
 
