@@ -34,15 +34,31 @@ Not counted are eleven storms that tried out the new words, and three that were 
 | A sound data file was called `cut short`, which cost a restart. The check had seen that once, and a storm met it again with no fault in the 45 s before. | Mended in `aca98b07`, and not seen in 45 storms since. |
 | An `Objective` could not run on several hosts: they took its padded job for another. That showed as the table of pairs was filled in. | Mended in `b4433f27`, and stormed since. |
 | The example `own_pairs` passes its budget by 9 to 11% in the pruning after a resume. It reserves none of its arrays. | [Open](../tests/known_bugs/README.md#memory-and-disk). Storms still flag it. |
-| A joiner whose disk fills exits with 2, and not with 75 as the manual implied. The job goes on. | The code does that on purpose. The manual now says so, and storms excuse that message. |
+| A joiner whose disk fills exits with 2, and not with 75 as the manual implied. The job goes on. | [Open](../tests/known_bugs/README.md#hosts-folders-and-faults), though the code does it on purpose. Storms excused it for a time, and [flag it again](#a-second-look-at-the-changed-tests). |
 
 ## Mistakes of the driver
 
 - Three storms with parity and clients were called stuck, though their jobs committed steadily. A `build` line takes up to two minutes on that network, and a host cannot catch up with one after another.
-  A commit now counts as progress there, the last replies get 360 s for 90, and clients hold such lines while a host is overdue. That is looser than before, and only under `parity`.
+  So under `parity` a commit was counted as progress, the last replies got 360 s for 90, and clients held such lines while a host was overdue. [Only the last change stays](#a-second-look-at-the-changed-tests).
 - One step of an optimiser led from under 100,000 terms to over 134 million, with 20 GB in one rank, and that storm was called stuck. Such jobs now have a budget. Whether that rank had more than its share was not traced.
 - A launcher with its own `/proc/meminfo` kept another host's disk mounted through a power cut.
 - The pairing's job first took 0.2 s, so twelve hosts were started and none joined. A storm passes such a run. So each now counts what its logs have shown, and `large` makes that job last.
+
+## A second look at the changed tests
+
+A model that wrote none of these changes held them against the manual of `945eb5a1`. It only read them, and ran no storm or trial.
+
+| change | verdict |
+| --- | --- |
+| A commit counts as a served job's progress under `parity`. | Undone. No promise bounds a build's time, so the old test can flag a sound job. But the new one passed a job that commits and answers nobody, even with no `build` line waiting. |
+| The last replies get 360 s. | Undone. It was only a raised limit, and held for plain points too. A limit that follows from a build's measured time would be right, and was not written. The flags are a [known bug](../tests/known_bugs/README.md#time-lost-waits-and-messages). |
+| Clients hold `build` lines while a host is overdue. | Kept. The manual said that a host under 5 MB/s stays out while the state changes faster than it can follow. The storm's network has 3 or 6 MB/s for all traffic together. The first wait has the old workload, and no limit has changed. |
+| A joiner's exit with 2 on a full disk is excused. | Undone. The test was right: the manual gave 75 for a joiner's failed disk, and 2 for a wrong job or command. It is a known bug. |
+| `uneven` sets aside the manual's size for an agent. | As strict. The manual already said "12 MiB or more", so 16 was wrong. The margin is the same. |
+| `shelved_full` fails only writes to the host's folder. | As strict. A full disk fails no write to shared memory. If the list of names misses the files that are written, the job does not stop as it must, and the trial fails. |
+| `tenth` has 49 points for 17. | Stricter. The rule is the same, and its 3 s are a smaller share. The forgery now passes the limit by only 0.1 s. |
+
+The storms of `588f403e` above ran with the three looser rules, and were not run again. The strict rules might have flagged more of them.
 
 ## Not reached
 

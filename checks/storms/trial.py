@@ -17,7 +17,7 @@ from programs import under_mpi
 from setting import Setting, Stuck
 
 PATIENCE_S = 90
-EXCUSES = re.compile("has taken the place of|is not on the job's list|which has 0 B free|cannot join: .*No space left")
+EXCUSES = re.compile("has taken the place of|is not on the job's list|which has 0 B free")
 MPI_BYTES = 24 << 20
 WAYS = {"pipe": " --points -", "file": " --points points", "serve": " --serve"}
 PROGRESS = re.compile(r"committed round|count saved|local save of|parity covers")
@@ -160,8 +160,7 @@ class Trial(Setting):
 
     def progresses(self) -> Callable[[], bool]:
         seen, has_saved = len(self.record.events), self.logs(PROGRESS)
-        # On the slow network of `parity`, one `build` line can outlast all patience.
-        if self.way == "serve" and not self.has_parity:
+        if self.way == "serve":
             return lambda: self.has_grown() or sum(each["kind"] == "answer" for each in self.since(seen)) > 3
         return lambda: has_saved() or sum(each["kind"] == "answer" for each in self.since(seen)) > self.in_flight
 
@@ -201,8 +200,7 @@ class Trial(Setting):
     def finish(self) -> None:
         self.is_ending = True
         if self.way == "serve":
-            seconds = PATIENCE_S * (4 if self.has_parity else 1)
-            if not self.wait(lambda: not any(each.is_alive() for each in self.client_threads), seconds):
+            if not self.wait(lambda: not any(each.is_alive() for each in self.client_threads), PATIENCE_S):
                 raise Stuck("a client gets no reply")
             return
         while not self.has_finished():
