@@ -74,3 +74,27 @@ The figure above is counted from short runs of one circuit. What does a whole da
 
 Nothing of the new exchange has run on more than 128 machines. Is `ising-91m` at P = 4,096 faster there than under the release, and than on 32 machines? And is its largest process as small as on one host, where links cost no time?
 With 16 ranks on each, that takes 256. The baseline is of an older commit and another hour, so both programs run in turn.
+
+## The answers
+
+The whole day ran with `945eb5a1`, on two sets of 32 machines. Each row has the seconds of each run, and then its median gradient.
+
+| job | new | `6feeafd2` | ratio |
+| --- | --- | --- | --- |
+| `ising-91m` | 414, 517, 431; 2.5, 3.5, 2.7 | 514, 522, 456; 3.1, 3.0, 2.5 | 0.81 to 0.99 |
+| `fermions-large` | 352, 331; 2.6, 2.6 | 505, 429; 4.1, 3.6 | 0.70, 0.77 |
+| `long-wait-large` | 298, 367; 2.3, 2.9 | 600, 686; 4.5, 5.1 | 0.50, 0.54 |
+| `disorder-large` | 913; 7.9 | 776; 6.7 | **1.18** |
+
+**No job meets the third.** I had guessed gradients of a second for the three new circuits, and so had no time for three runs of each. A second run of `disorder-large` was at about 940 s and not yet done when I ended it.
+That job has 7,000 terms a rank and some 210 stages, so it is all waiting. Whether the new code is slower there, or the hour was, one pair cannot say. Both programs left out slow machines in most runs.
+
+On 256 machines, `588f403e` and the release each made one build and ten gradients:
+
+| | build, s | median gradient, s | the largest agent, and the median one, MiB | worst rank, MiB |
+| --- | --: | --: | --- | --: |
+| new | 57 | 11.6 | 6.3, 4.7 | 3.5 |
+| `6feeafd2` | 89 | 12.9 | 14.5, 12.5 | 3.6 |
+
+The release's forerunner had once taken 20 s and 2 s there, so these machines were far worse than those. Each program left out four to six as slow, and one that was cut off for some seconds cost the new one a restart.
+**Eight times the machines made the job slower under both.** More pairs at that hour would have measured the hosts and not the code, so I ended the run after one. The leader's 6.3 MiB are over the 5.0 of one host. It led two moves of ranks here, and I did not look for the cause.

@@ -315,3 +315,40 @@ benchmarks/circuits.py target/release/hashferry 16 long-wait-large disorder-larg
 ```
 
 Default errors add up to a fifth to such a gradient. [The journal](many-angles-on-16-cores.md) has every run, and where the time goes.
+
+## Separate machines, before parity
+
+This is `ising-91m` with `"errors": false`, at commit `b530d25`. Default errors add at most 3% to the build.
+
+| processes | machines | runs | build | evaluation | worst process, MiB |
+| --: | --: | --: | --: | --: | --: |
+| 512 | 32 | 3 | 28 to 33 | 1.7 to 2.3 | 8.71 |
+| 4,096 | 256 | 2 | 18 and 22 | 1.7 and 2.1 | 2.82 |
+
+These jobs are `ising-91m` with `"max_weight": 16`, and a `min_coefficient` of 1.6e-5, 3.9e-6 or 3.8e-6. A cgroup held each machine to 2.5 GiB, with its file cache but without its sockets, which took about 1 MiB a process at most.
+Each row is one run, at commit `a130c89`, or `a8613ce` on 500 machines. The last is of `a855296`, and lost 16 machines in its build.
+
+| billion terms | processes | machines | build | evaluation | worst process, MiB | a machine's disk, GB | read for an evaluation, GB a machine |
+| --: | --: | --: | --: | --: | --: | --: | --: |
+| 1.16 | 256 | 16 | 501 | 16 to 25 | 137 | 6.1 | 0.2 |
+| 1.16 | 512 | 32 | 281 | 8 to 12 | 80 | 2.8 | 0 |
+| 1.16 | 16,384 | 500 | 283 | 19 to 29 | 5.0 | 0.3 | 0 |
+| 9.78 | 2,048 | 128 | 1,906 | 58 to 114 | 139 | 13 | 1.8 |
+| 10.17 | 2,048 | 128, then 112 | 3,200 | 95 to 122 | 140 | 20 | 3.0 |
+
+- No machine passed its limit, even after a rack was lost. The fullest held 2.39 GiB beside its file cache.
+- The table leaves out the agents. The largest had 155 MiB in the last row, and 77 on 500 machines.
+- The 16,384 processes had started after 2.5 s.
+- The three runs of 1.16 billion terms agree to 15 digits. In every run the gradient agrees with central differences to 7 digits.
+- For each term on a machine, the job of 9.78 billion took 3.2 times as long to build as the one on 32 machines, and 4.4 times as long to evaluate. Most machines were idle for half of the time, while others were slow by turns.
+
+Machines were destroyed with their disks during an evaluation of those jobs, once each. The others read the second copies, and repeated that evaluation.
+
+| billion terms | machines | destroyed | resumed within, s | that answer took, s |
+| --: | --: | --: | --: | --: |
+| 1.16 | 16 | 2 | 25 | 60 |
+| 1.16 | 500 | 1 | 10 | 53 |
+| 9.78 | 128 | 16 | 47 | 230 |
+
+The job of 10.17 billion terms, which had no parity, lost 16 of its 128 machines late in its build. It resumed after 133 s, from a commit that was 13 minutes of work behind.
+One more machine was later held to a quarter of its core, and was named after 86 s. Answers came no more slowly, since others were as slow, and it kept its ranks.

@@ -59,7 +59,7 @@ My first test of a move never moved: the price of a move still counted the commi
 A checksum for each chunk would not catch stale parity, since it would be as stale. So each stream has one, combined from its blocks' own, and the manifest names its save.
 
 I first planned a price and an interval for parity. It sends what a commit would, so the pace can stay as it is: a cut that would have been a commit becomes a save with a cover.
-Only the longest wait has changed, from 15 minutes to 2. That can cost over a tenth on a slow network. **Its cost on separate machines has not been measured.**
+Only the longest wait has changed, from 15 minutes to 2. That can cost over a tenth on a slow network. On [separate machines](ten-billion-terms-with-parity.md#what-saving-costs), saving later cost three fifths.
 
 ## What went wrong
 
@@ -72,3 +72,22 @@ Only the longest wait has changed, from 15 minutes to 2. That can cost over a te
 
 It cuts the power at each hole, and destroys a disk at each change during two covers and during a rebuild, with a second strike once the job is covered again. Its chunks have 7 bytes, so its tiny streams fill several rows.
 It catches four planted bugs: freeing what only the commit needs, dropping a save that has moved, dropping a cover early, and taking rebuilt ranks unchecked. Planted stale parity leads to the commit.
+
+## Losses on one host
+
+These ran on several machines of one busy host, with [a large job's pace](../experiments/large-pace/README.md) and `"errors": false`, once each. The figures are bytes a term on the fullest disk, where disks are ample.
+
+| job | machines | fullest disk | command |
+| --- | --: | --: | --- |
+| an Ising circuit of 27 million terms | 12 | 68 | `benchmarks/lost_hosts.py --local 16 --spares 4 --rack-hosts 2 -n 24 --changes '{"min_coefficient": 1.1e-4}'` |
+| the same, with two hosts or two racks lost | 12 | 77 to 90 | and `--strikes rack rack --over 56 --seed 6` |
+| `ising-91m` | 8 | 77 | `benchmarks/disk.py --job ising-91m -n 32` |
+| 9 million terms, with an angle for each gate | 8 | 181 | `benchmarks/disk.py --job ising-91m -n 32 --generic 1 --changes '{"min_coefficient": 1e-5}'` |
+
+That Ising job took 32 s when calm, with parity every 7 s. Two strikes added 11 to 28 s in four runs. Each was noticed and mended within 4 to 10 s, unless the next fell within that time, and new parity followed a rebuild within about a second.
+
+At the default pace on one core, eight hosts took 12% and 13% longer with saves than under `--no-commit`, and 54% in a third pair of runs that other work disturbed.
+
+For 1.5 billion terms on 16 hosts, `plan --estimate` asks for 90 bytes a term.
+
+[Separate machines](ten-billion-terms-with-parity.md) took far longer.

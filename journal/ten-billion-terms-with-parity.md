@@ -65,3 +65,44 @@ Ideas that I weighed and did not build:
 
 The rehearsal has shown why a loss can cost over three minutes. Does that stay so with nine times the terms on 128 machines, where each round waits for the slowest and parity has 16 sets? Do the disk and the agent stay as small?
 Only the full size can say. It takes 18 spares, for a rack of 16 and two hosts. Drawn beforehand: the fourth rack at 23% of an expected 2,400 s, host 112 at 121 s after the job has resumed, and host 102 while serving.
+
+## The real run
+
+Its code was that of `aca98b07`, before some files were split and two copies merged. It ran once, and gave **10,167,629,066 terms and 52,348,157,178 pairs, exactly as the earlier run had.** Its slope along `[1, 2]` was that run's too, -0.269644902, for -0.269644906 by central differences.
+The progress lines showed 10.33 billion throughout the pruning, and I feared a wrong answer until the first reply came. I did not trace that difference, which was 40 terms in the rehearsal.
+
+| | aim | before parity | now |
+| --- | --- | --- | --- |
+| the build | a third | 3,200 s with one loss, and 1,906 for 9.78 billion with none | **2,686 s** with two losses, so about 2,150 with none |
+| an answer | a third | 58 to 122 s | **67 to 90 s,** and 169 for the first |
+| a lost rack | 180 s | about 1,200 | **537 s** with the host that followed. Alone it would have cost about 300 |
+| disk, bytes a term | 80 | 155 to 220 | **90** |
+| the largest agent | | 155 MiB | 19.8 |
+| most that a machine held | 2.5 GiB | 2.39 | 2.22, and no kill |
+
+The rack went at 547 s, and the job returned to a save of 144 s before. The host went 128 s after the resume, and not the drawn 121, by the delay of my call. The new parity had been whole for a minute by then.
+The host that was lost while serving made one answer take 186 s. No link for parity stalled, in 22 renewals among 16 sets.
+
+The median machine spent the build so: 487 s in user code, 933 in the kernel and its interrupts, 273 robbed by the hypervisor, and 994 idle. In an answer it was idle for 53%. The log named 27 machines as slow, and left none out.
+The disk was fullest just before the pruning, with 7.2 GB. It then fell to 3.3.
+
+## What saving costs
+
+Three calm builds of the rehearsal's job ran on the same 16 machines, one after another, by `benchmarks/lost_hosts.py`.
+
+| | build, s | to the exit, s | disk, bytes a term | saves | parity |
+| --- | --: | --: | --: | --: | --: |
+| `--no-commit` | 464 | 514 | | | |
+| by default | 746 | 845 | 81 | 24 | 10 |
+| `6feeafd2` | 610 | 683 | 67 | 27 | |
+
+**So saving costs three fifths, where the aim was a tenth, and a calm build is a fifth slower than the release's.** Each ran once, and these machines drift, so the figures are rough. The release made no second copy until its end, so a lost machine would have cost it the whole build.
+
+On this network the tenth and the three minutes cannot both hold: a renewal takes about 40 s, so a tenth allows one in seven minutes. By the usual rule for checkpoints, machines that fail once in days would want them rarer still.
+I kept the two minutes, since the design asks for the bound on a loss, and I could not have tried another pace at this size. A network card that takes the work off the core should make a renewal several times cheaper, but that is not measured.
+The next thing to try is an interval that grows with the measured cost of a renewal.
+
+## Counting a hundred billion
+
+1,000 machines would hold 100 million terms each, for 79.4 here, and the manual scales memory and disk by that. A term took a machine 10 µs to build among 16, and 27 among 128, and a gradient 0.28 and 1.0 µs. The upper times allow those factors once more.
+As a check, `plan --estimate` gave 133 billion terms for a cut-off of 8e-7, with 170 MiB a rank and 15 GB a disk on 1,000 hosts. That is 112 bytes a term of disk, and a quarter less memory for each term than this run held.
