@@ -377,6 +377,7 @@ so the code and tests that they name may be gone.
 
 ## Broken bounds and promises
 
+- [An interrupted trace could lack a host](an-interrupted-trace-could-lack-a-host.md)
 - [A rank that died as it joined was called stalled](a-rank-that-died-as-it-joined-was-called-stalled.md)
 - [A hole took a file's witness](a-hole-took-a-files-witness.md)
 - [A refusal left its last commit untold](a-refusal-left-its-last-commit-untold.md)

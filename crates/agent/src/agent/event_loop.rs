@@ -197,6 +197,8 @@ impl<'a> Agent<'a> {
         if self.exit.is_none() {
             arrivals.into_iter().for_each(|arrival| self.receive(arrival, now));
             self.node.take_reports().into_iter().for_each(|action| self.act(action));
+        } else {
+            self.timelines.keep_calls(arrivals);
         }
         are_reports
     }

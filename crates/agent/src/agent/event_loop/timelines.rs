@@ -26,6 +26,17 @@ impl Timelines {
         self.calls.retain(|(earlier, _)| *earlier == epoch);
         self.calls.push((epoch, stream));
     }
+
+    /// Once the agent is ending, nothing else that arrives matters.
+    pub fn keep_calls(&mut self, arrivals: impl IntoIterator<Item = Arrival>) {
+        for arrival in arrivals {
+            if let Arrival::Bulk(greeting, stream) = arrival
+                && let Purpose::Timeline(epoch) = greeting.purpose
+            {
+                self.calls.push((epoch, stream));
+            }
+        }
+    }
 }
 
 impl Agent<'_> {
@@ -73,12 +84,8 @@ impl Agent<'_> {
             for token in self.queue.wait(Some(Duration::from_millis(left))) {
                 while mesh.serve(token, self.born.elapsed()) {}
             }
-            self.timelines.calls.extend(mesh.arrivals.drain(..).filter_map(|arrival| match arrival {
-                Arrival::Bulk(greeting, stream) if greeting.purpose == Purpose::Timeline(epoch) => {
-                    Some((epoch, stream))
-                }
-                _ => None,
-            }));
+            self.timelines.keep_calls(mesh.arrivals.drain(..));
+            self.timelines.calls.retain(|(of, _)| *of == epoch);
         }
         let (calls, mut written) = (std::mem::take(&mut self.timelines.calls), 0);
         let receive = |(_, stream): &(Epoch, TcpStream)| {
