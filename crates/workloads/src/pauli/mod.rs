@@ -67,7 +67,7 @@ fn answer(world: &mut World) -> Result<Option<Answer>> {
     match (header.method, header.mode.serve) {
         (Method::Replayed, false) => replayed::solve(world, &payload, propagator, None),
         (_, false) => session::solve(world, &payload, &reader, propagator, None),
-        (Method::Afresh, true) => session::serve(world, &reader, propagator),
+        (Method::Afresh, true) => session::serve(world, &reader, propagator, payload.header.errors),
         (_, true) => serving::serve(world, &payload, &reader, propagator),
     }
     .map(Some)

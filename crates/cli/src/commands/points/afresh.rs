@@ -11,8 +11,11 @@ use serde::Serialize;
 use super::lines::{Ahead, Line, Ticket};
 use super::{Place, Server, evaluated};
 use crate::display::{Evaluation, operator_name, say};
-use crate::error::{budget, failed, usage};
+use crate::error::{Error, ErrorKind, budget, failed, usage};
 use crate::limits::BYTES_PER_BYTE_OF_STEP;
+
+const REPAIRED: &str = "warning: the job's folders have gone back, as to a snapshot, and lacked answers or steps that this \
+                        client had been given. It has stored them again";
 
 #[derive(Serialize)]
 #[serde(untagged)]
@@ -137,6 +140,10 @@ impl Server {
                 None => match self.reply(&mut dialogue, &line.text, lines.peek().map(|next| &next.text[..])) {
                     Ok(reply) => {
                         recap.note_reply();
+                        // A job that serves always has commits, so its ranks have no good reason to forget.
+                        if dialogue.take_news_of_repair() && self.is_shared {
+                            say(REPAIRED);
+                        }
                         self.deliver(reply, line.ticket);
                     }
                     Err(broken) => return self.give_up(&broken),
@@ -280,6 +287,10 @@ impl Server {
             Broken::Ended => self.replies().queue.push_back((Place::Open(evaluated), Ticket::default())),
             Broken::Unreadable | Broken::Unsettled(_) => {
                 _ = self.replies().broken.get_or_insert(failed(broken.to_string()))
+            }
+            Broken::OtherHistory => {
+                let error = Error::new(ErrorKind::Resumable, broken.to_string());
+                self.replies().broken.get_or_insert(error);
             }
             Broken::TooLarge(cause) => _ = self.replies().broken.get_or_insert(budget(cause)),
         }

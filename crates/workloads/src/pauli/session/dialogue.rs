@@ -4,12 +4,12 @@ use std::cell::OnceCell;
 
 use hashferry::{Norms, PropagationErrors};
 
-use super::orders::{Found, NOTES_AT_ONCE, Order, Part, Report};
+use super::orders::{Found, NOTES_AT_ONCE, NotesName, Order, Part, Report};
 use super::parts::{Grown, digest};
 use super::place::{Input, Maker, Place, is_object};
 use super::steps::{Notes, Question, Record};
 use crate::answer::Errors;
-use crate::job::{JobError, PauliJob, Step};
+use crate::job::{ErrorFields, JobError, PauliJob, Step};
 use crate::pauli::layout::Layout;
 use crate::pauli::operator::OperatorName;
 use crate::pauli::requests::Request;
@@ -37,6 +37,12 @@ pub enum Broken {
     /// So has the order to take a refused line's notes back.
     #[error("memory ran out at a line's commit, which may or may not hold the line: {0}")]
     Unsettled(String),
+    /// Neither the ranks' notes nor the launcher's continue the others.
+    #[error(
+        "the job no longer has the answers and steps that this client knows, and has gone on with others, as after a \
+         restore of its folders. This client has changed nothing there. Connect again to go on from the job's steps"
+    )]
+    OtherHistory,
 }
 
 /// The job as its folder has it.
@@ -107,15 +113,27 @@ pub struct Dialogue<'a> {
     notes: Notes,
     /// Whether the job had grown, and its folder lacks the gates.
     has_lost_steps: bool,
+    /// See [`take_news_of_repair`](Self::take_news_of_repair).
+    has_repaired: bool,
+    /// As the ranks have them.
+    errors: ErrorFields,
     place: Place,
     input: Input,
-    /// For each step that the folder had, that of the input which made it.
+    /// For each step of the notes, that of the input which made it.
     marks: Vec<u64>,
     /// The latest `grow` line.
     maker: Maker,
     operator: Operator,
     /// The observable's, once an answer has needed its limits.
     norms: OnceCell<Norms>,
+}
+
+/// The ranks' notes, which are of one history with the launcher's.
+struct Recalled {
+    /// What they have beyond the launcher's.
+    more: Vec<u8>,
+    whole: NotesName,
+    has_lost_steps: bool,
 }
 
 /// That of the last answer.
@@ -142,6 +160,8 @@ impl<'a> Dialogue<'a> {
             grown: Grown::new(job),
             notes: Notes::default(),
             has_lost_steps: false,
+            has_repaired: false,
+            errors: ErrorFields::default(),
             place: Place::After(0),
             input,
             marks: Vec::new(),
@@ -149,8 +169,8 @@ impl<'a> Dialogue<'a> {
             operator: Operator::InPlace,
             norms: OnceCell::new(),
         };
-        let (notes, has_lost_steps) = dialogue.recall()?;
-        dialogue.marks = dialogue.take_in(&notes)?;
+        let Recalled { more, has_lost_steps, .. } = dialogue.recall()?;
+        dialogue.take_in(&more)?;
         dialogue.place = Place::at_start(dialogue.input, &dialogue.marks);
         dialogue.has_lost_steps = has_lost_steps && dialogue.marks.is_empty();
         if dialogue.has_lost_steps {
@@ -181,30 +201,35 @@ impl<'a> Dialogue<'a> {
         }
     }
 
-    /// The notes that the ranks have beyond the launcher's, and whether the job has lost steps.
-    fn recall(&mut self) -> Result<(Vec<u8>, bool), Broken> {
-        let mut notes = Vec::new();
+    fn recall(&mut self) -> Result<Recalled, Broken> {
+        let mut more = Vec::new();
         loop {
-            let order = Order::Recall { start: (self.notes.bytes.len() + notes.len()) as u64 };
-            let Report::Notes { bytes, has_lost_steps, earlier_rules } = self.order(&[], &order)? else {
+            let order = Order::Recall { start: (self.notes.bytes.len() + more.len()) as u64 };
+            let Report::Notes { bytes, whole, errors, has_lost_steps, earlier_rules } = self.order(&[], &order)? else {
                 return Err(Broken::Unreadable);
             };
-            notes.extend_from_slice(&bytes);
-            self.notes.earlier_rules = earlier_rules;
+            more.extend_from_slice(&bytes);
+            (self.notes.earlier_rules, self.errors) = (earlier_rules, errors);
             if bytes.len() < NOTES_AT_ONCE {
-                return Ok((notes, has_lost_steps));
+                self.check_history(whole, &more)?;
+                // A restart may have taken the ranks back since an earlier piece.
+                more.truncate((whole.bytes as usize).saturating_sub(self.notes.bytes.len()));
+                return Ok(Recalled { more, whole, has_lost_steps });
             }
         }
     }
 
-    /// Adds notes that were recalled. Returns the marks of their steps.
-    fn take_in(&mut self, notes: &[u8]) -> Result<Vec<u64>, Broken> {
-        let mut marks = Vec::new();
+    fn check_history(&self, theirs: NotesName, more: &[u8]) -> Result<(), Broken> {
+        if self.notes.continue_from(theirs, more) { Ok(()) } else { Err(Broken::OtherHistory) }
+    }
+
+    /// Adds notes that were recalled.
+    fn take_in(&mut self, notes: &[u8]) -> Result<(), Broken> {
         for (step, mark) in self.notes.extend(notes).ok_or(Broken::Unreadable)? {
             self.grown.push(step).map_err(|_| Broken::Unreadable)?;
-            marks.push(mark);
+            self.marks.push(mark);
         }
-        Ok(marks)
+        Ok(())
     }
 
     /// Takes in what another launcher has committed, which stood in while this host was cut off. A step that is being added
@@ -296,6 +321,11 @@ impl<'a> Dialogue<'a> {
         self.grown.job().parse_point(line).unwrap_or_else(|_| self.grown.job().parameters.clone())
     }
 
+    /// Whether the ranks had lost committed notes since the last call, and have been given them again.
+    pub fn take_news_of_repair(&mut self) -> bool {
+        std::mem::take(&mut self.has_repaired)
+    }
+
     /// Whether the last answer names an operator that is not in its folder.
     pub fn lacks_operator(&self) -> bool {
         !matches!(self.operator, Operator::InPlace)
@@ -384,7 +414,7 @@ impl<'a> Dialogue<'a> {
     fn go_to(&mut self, steps: u64) -> Result<Reply, Stop> {
         // A stand-in may have added steps. If it has read the same file, those are of later lines.
         if steps > self.grown.count() as u64 && !self.input.is_file() {
-            let (more, _) = self.recall()?;
+            let more = self.recall()?.more;
             self.catch_up(&more)?;
         }
         let count = self.steps_within_reach();
@@ -476,7 +506,7 @@ impl<'a> Dialogue<'a> {
         Question { steps, point: (point != self.grown.job().parameters).then(|| digest(&point)) }
     }
 
-    /// It has errors if this launch wants them. One that was stored without any gets the limits.
+    /// It has errors if the job's launch wants them. One that was stored without any gets the limits.
     fn recorded(&self, steps: usize, point: &[f64]) -> Option<Found> {
         let (job, found) = (self.grown.job(), self.notes.answer(self.question(steps, point))?.clone());
         let limits = || {
@@ -486,8 +516,8 @@ impl<'a> Dialogue<'a> {
             let pool = job.additions.pool.iter().map(|terms| terms.iter().map(|term| term.coefficient.abs()).sum());
             Errors::afresh(&own, &found.slopes, pool)
         };
-        let errors = job.additions.errors.are_wanted.then(|| found.errors.clone().unwrap_or_else(limits));
-        let estimate = found.estimate.filter(|_| job.additions.errors.are_estimated);
+        let errors = self.errors.are_wanted.then(|| found.errors.clone().unwrap_or_else(limits));
+        let estimate = found.estimate.filter(|_| self.errors.are_estimated);
         Some(Found { errors, estimate, ..found })
     }
 
@@ -538,7 +568,7 @@ impl<'a> Dialogue<'a> {
         let question = self.question(steps, point);
         loop {
             let is_new_step = steps > 0 && question.point.is_none() && self.notes.answer(question).is_none();
-            let (found, notes_bytes) = self.read(steps, point)?;
+            let (found, mut theirs) = self.read(steps, point)?;
             // Its reply is an error, and such a line adds no step.
             if is_new_step && !found.is_finite() {
                 return Ok(found);
@@ -546,14 +576,21 @@ impl<'a> Dialogue<'a> {
             let step = is_new_step.then(|| (self.grown.step(steps).clone(), self.input.mark(self.maker)));
             let record = Record { question, step, found };
             let bytes = self.notes.encode(&record);
-            // A restart may have hidden the commit of this very record.
-            if notes_bytes > self.notes.bytes.len() as u64
-                && let (more, _) = self.recall()?
-                && !bytes.starts_with(&more)
-            {
-                self.catch_up(&more)?;
-            } else if self.keep(notes_bytes as usize, &bytes).map_err(|broken| self.take_back(broken, &bytes))? {
-                self.notes.extend(&bytes).expect("a record decodes");
+            if theirs.bytes > self.notes.bytes.len() as u64 {
+                let Recalled { more, whole, .. } = self.recall()?;
+                // A restart may have hidden the commit of this very record.
+                if !bytes.starts_with(&more) {
+                    self.catch_up(&more)?;
+                    continue;
+                }
+                theirs = whole;
+            } else {
+                self.check_history(theirs, &[])?;
+            }
+            if self.keep(theirs, &bytes).map_err(|broken| self.take_back(broken, &bytes))? {
+                self.has_repaired |= theirs.bytes < self.notes.bytes.len() as u64;
+                let steps = self.notes.extend(&bytes).expect("a record decodes");
+                self.marks.extend(steps.into_iter().map(|(_, mark)| mark));
                 self.update_recap();
                 self.operator = Operator::InPlace;
                 return Ok(record.found);
@@ -561,8 +598,8 @@ impl<'a> Dialogue<'a> {
         }
     }
 
-    /// Takes the terms from wherever they are to the end of step `steps`. Also returns the length of the ranks' notes.
-    fn read(&mut self, steps: usize, point: &[f64]) -> Result<(Found, u64), Stop> {
+    /// Takes the terms from wherever they are to the end of step `steps`. Also names the ranks' notes.
+    fn read(&mut self, steps: usize, point: &[f64]) -> Result<(Found, NotesName), Stop> {
         let mut parts: Vec<Option<Part>> = match (steps > 0).then(|| self.grown.last_parts(steps, point)) {
             None => vec![None],
             Some(parts) => {
@@ -574,7 +611,7 @@ impl<'a> Dialogue<'a> {
         loop {
             let (part, is_last) = (parts[next].clone(), next + 1 == parts.len());
             next = match self.order(point, &Order::Pass { part, is_last })? {
-                Report::Read { found, notes_bytes } if is_last => return Ok((found, notes_bytes)),
+                Report::Read { found, notes } if is_last => return Ok((found, notes)),
                 Report::Done if !is_last => next + 1,
                 Report::Elsewhere(name) => match parts.iter().flatten().position(|part| Some(part.name) == name) {
                     Some(place) => place,
@@ -590,13 +627,13 @@ impl<'a> Dialogue<'a> {
     }
 
     /// Sends the notes that the ranks lack, and more. Returns whether they were committed, which a restart may prevent.
-    fn keep(&mut self, held_bytes: usize, more: &[u8]) -> Result<bool, Broken> {
-        let mut start = held_bytes.min(self.notes.bytes.len());
+    fn keep(&mut self, judged: NotesName, more: &[u8]) -> Result<bool, Broken> {
+        let mut start = (judged.bytes as usize).min(self.notes.bytes.len());
         let all = [&self.notes.bytes[start..], more].concat();
         let mut rest = &all[..];
         loop {
             let bytes = rest.split_off(..rest.len().min(NOTES_AT_ONCE)).expect("it is no longer").to_vec();
-            match self.order(&[], &Order::Keep { start: start as u64, bytes, is_last: rest.is_empty() })? {
+            match self.order(&[], &Order::Keep { judged, start: start as u64, bytes, is_last: rest.is_empty() })? {
                 Report::Done if !rest.is_empty() => start += NOTES_AT_ONCE,
                 report => return Ok(matches!(report, Report::Done)),
             }

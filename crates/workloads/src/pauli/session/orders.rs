@@ -5,10 +5,24 @@ use serde::{Deserialize, Serialize};
 
 use super::renaming::Renaming;
 use crate::answer::{Capping, Errors, Estimate, Reading};
+use crate::job::ErrorFields;
 use crate::pauli::operator::OperatorName;
 
 /// The most bytes of notes in one order or report.
 pub const NOTES_AT_ONCE: usize = 32 << 10;
+
+/// Names all of some notes. Two runs of one job, or a folder and its backup, may have different notes of one length.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub struct NotesName {
+    pub bytes: u64,
+    digest: [u8; 16],
+}
+
+impl NotesName {
+    pub fn of(notes: &blake3::Hasher) -> Self {
+        Self { bytes: notes.count(), digest: *notes.finalize().as_bytes().first_chunk().expect("it has 32 bytes") }
+    }
+}
 
 /// All that a job with no gradient gives at one point. Commits hold it, so a new field takes a new kind of record.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -84,8 +98,9 @@ pub enum Order {
     Recall { start: u64 },
     /// Pass a part, or the job's own gates, at the request's point. Then read the terms, if those gates are the last.
     Pass { part: Option<Part>, is_last: bool },
-    /// Replace the end of the notes. With the last bytes, commit what was read and put its operator in place.
-    Keep { start: u64, bytes: Vec<u8>, is_last: bool },
+    /// Replace the end of the notes, if they were the `judged` ones when the terms were read. With the last bytes, commit
+    /// what was read and put its operator in place.
+    Keep { judged: NotesName, start: u64, bytes: Vec<u8>, is_last: bool },
     /// Say whether these files are in place.
     FindOperator(OperatorName),
     /// Commit without the notes from `start` on, if they end at `end`, and with `tail`. Others are another launcher's.
@@ -106,6 +121,9 @@ pub enum Report {
     Done,
     Notes {
         bytes: Vec<u8>,
+        whole: NotesName,
+        /// The job's own settings, which a client's job file need not share.
+        errors: ErrorFields,
         has_lost_steps: bool,
         /// Whether the answers that were stored without a mark follow earlier rules.
         earlier_rules: bool,
@@ -113,11 +131,11 @@ pub enum Report {
     /// Nothing of it is committed yet.
     Read {
         found: Found,
-        notes_bytes: u64,
+        notes: NotesName,
     },
     /// The terms have not passed what the part follows. They are in this part, if any.
     Elsewhere(Option<u64>),
-    /// There is no such operator, or nothing has been read since the last restart.
+    /// There is no such operator, or nothing has been read since the last restart, or not beside those notes.
     Missing,
     /// From the launcher itself: the order has outgrown the budget, and the ranks are back at their last commit.
     TooLarge(String),

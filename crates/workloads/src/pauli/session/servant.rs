@@ -2,9 +2,10 @@
 
 use hashferry::{Circuit, Point, Propagator, Result, Summary, World, engine};
 
-use super::orders::{After, Found, NOTES_AT_ONCE, Order, Part, Report, Whole};
+use super::orders::{After, Found, NOTES_AT_ONCE, NotesName, Order, Part, Report, Whole};
 use super::steps::{COUNTS_BYTES, last_counts};
 use crate::answer::Answer;
+use crate::job::ErrorFields;
 use crate::pauli::Rejection;
 use crate::pauli::afresh::Reader;
 use crate::pauli::operator::Draft;
@@ -23,15 +24,23 @@ pub struct Servant<'a> {
     last_counts: Option<[u64; 2]>,
     /// The last order may have left half a note, which no commit must hold.
     is_within_notes: bool,
-    /// The length of the notes when the terms were last read.
-    whole_notes_bytes: u64,
+    /// The notes when the terms were last read.
+    whole_notes: NotesName,
+    /// It has taken in a beginning of the notes.
+    hasher: blake3::Hasher,
+    errors: ErrorFields,
     /// The id that the next order has, if it comes from the client of the last.
     next_id: u64,
 }
 
 /// Carries out orders until there are no more. The answer has the counts of the circuit as it has grown.
-pub fn serve(world: &mut World, reader: &Reader, propagator: Propagator<Strings>) -> Result<Answer> {
-    let mut servant = Servant::new(reader, propagator);
+pub fn serve(
+    world: &mut World,
+    reader: &Reader,
+    propagator: Propagator<Strings>,
+    errors: ErrorFields,
+) -> Result<Answer> {
+    let mut servant = Servant::new(reader, propagator, errors);
     servant.take_up_recap(world)?;
     while let Some((id, request)) = next_request(world, |world| servant.save_again(world))? {
         servant.note_id(world, id)?;
@@ -62,7 +71,7 @@ fn recap(world: &mut World, order: &Order) -> Result<()> {
 }
 
 impl<'a> Servant<'a> {
-    pub fn new(reader: &'a Reader, mut propagator: Propagator<Strings>) -> Self {
+    pub fn new(reader: &'a Reader, mut propagator: Propagator<Strings>, errors: ErrorFields) -> Self {
         propagator.begin_serving();
         let mut own = Whole { gain: 1.0, all_zeros_ask: false };
         propagator.expect_parts(own.gain, |strings| own.all_zeros_ask = strings.all_zeros_ask);
@@ -73,7 +82,9 @@ impl<'a> Servant<'a> {
             own,
             last_counts: None,
             is_within_notes: false,
-            whole_notes_bytes: 0,
+            whole_notes: NotesName::default(),
+            hasher: blake3::Hasher::new(),
+            errors,
             next_id: 0,
         }
     }
@@ -98,7 +109,21 @@ impl<'a> Servant<'a> {
 
     fn write_notes(&mut self, world: &mut World, start: u64, bytes: Vec<u8>) -> Result<()> {
         self.propagator.write_notes(world, start, &bytes)?;
+        if start < self.hasher.count() {
+            self.hasher.reset();
+        }
+        if start == self.hasher.count() {
+            self.hasher.update(&bytes);
+        }
         self.recap_notes(world, start, bytes)
+    }
+
+    /// It reads the notes only after a restart, or once their end has been replaced.
+    fn name_notes(&mut self, world: &mut World) -> Result<NotesName> {
+        while self.hasher.count() < self.propagator.notes_bytes() {
+            self.hasher.update(&self.propagator.read_notes(world, self.hasher.count(), NOTES_AT_ONCE)?);
+        }
+        Ok(NotesName::of(&self.hasher))
     }
 
     fn recap_notes(&self, world: &mut World, start: u64, bytes: Vec<u8>) -> Result<()> {
@@ -116,7 +141,7 @@ impl<'a> Servant<'a> {
     pub fn note_id(&mut self, world: &mut World, id: u64) -> Result<()> {
         let is_same_client = std::mem::replace(&mut self.next_id, id.wrapping_add(1)) == id;
         if !is_same_client && self.unkept.take().is_some() && std::mem::take(&mut self.is_within_notes) {
-            self.write_notes(world, self.whole_notes_bytes, Vec::new())?;
+            self.write_notes(world, self.whole_notes.bytes, Vec::new())?;
         }
         Ok(())
     }
@@ -130,6 +155,8 @@ impl<'a> Servant<'a> {
                 let bytes = self.propagator.read_notes(world, start, NOTES_AT_ONCE)?;
                 Ok(Report::Notes {
                     bytes,
+                    whole: self.name_notes(world)?,
+                    errors: self.errors,
                     has_lost_steps: self.propagator.has_lost_gates(),
                     earlier_rules: self.propagator.has_earlier_rules(),
                 })
@@ -141,14 +168,18 @@ impl<'a> Servant<'a> {
                     report => Ok(report),
                 }
             }
-            Order::Keep { start, .. } if self.unkept.is_none() || start > self.propagator.notes_bytes() => {
+            Order::Keep { judged, start, .. }
+                if self.unkept.is_none() || judged != self.whole_notes || start > self.propagator.notes_bytes() =>
+            {
                 Ok(Report::Missing)
             }
             // The client has found that they are this very record, whose commit a restart had hidden.
-            Order::Keep { start, bytes, is_last: false } if start + bytes.len() as u64 <= self.whole_notes_bytes => {
+            Order::Keep { start, bytes, is_last: false, .. }
+                if start + bytes.len() as u64 <= self.whole_notes.bytes =>
+            {
                 Ok(Report::Done)
             }
-            Order::Keep { start, bytes, is_last } => {
+            Order::Keep { start, bytes, is_last, .. } => {
                 self.write_notes(world, start, bytes)?;
                 if let Some(draft) = self.unkept.take_if(|_| is_last) {
                     self.propagator.commit(world)?;
@@ -184,7 +215,7 @@ impl<'a> Servant<'a> {
                 self.unkept = None;
                 let found = self.propagator.propagate_other(world, Circuit::from_bytes(circuit)?, &point)?;
                 check_line(world).and_then(|()| world.barrier())?;
-                Ok(Report::Read { found: self.reader.complete(found)?, notes_bytes: self.propagator.notes_bytes() })
+                Ok(Report::Read { found: self.reader.complete(found)?, notes: self.name_notes(world)? })
             }
             Order::FindOperator(name) => {
                 let is_there = self.reader.operator().map_or(Ok(false), |files| files.are_of(world, name))?;
@@ -230,9 +261,9 @@ impl<'a> Servant<'a> {
         check_line(world)?;
         let (propagation, draft) = self.reader.read(world, &mut self.propagator)?;
         let (draft, operator) = draft.unzip();
-        (self.unkept, self.whole_notes_bytes) = (Some(draft), self.propagator.notes_bytes());
+        (self.unkept, self.whole_notes) = (Some(draft), self.name_notes(world)?);
         note_own_points_done(world)?;
         let found = Found { operator, ..self.reader.complete(propagation)? };
-        Ok(Report::Read { found, notes_bytes: self.propagator.notes_bytes() })
+        Ok(Report::Read { found, notes: self.whole_notes })
     }
 }

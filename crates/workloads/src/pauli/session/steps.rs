@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use super::orders::Found;
+use super::orders::{Found, NotesName};
 use crate::answer::{Capping, Errors, Reading};
 use crate::job::{Side, Step};
 use crate::pauli::operator::OperatorName;
@@ -105,6 +105,7 @@ impl Record {
 #[derive(Default)]
 pub struct Notes {
     pub bytes: Vec<u8>,
+    hasher: blake3::Hasher,
     /// The mark of the answers that were stored without one.
     pub earlier_rules: bool,
     answers: HashMap<Question, Found>,
@@ -119,6 +120,7 @@ impl Notes {
     pub fn extend(&mut self, mut bytes: &[u8]) -> Option<Vec<(Step, u64)>> {
         let mut steps = Vec::new();
         self.bytes.extend_from_slice(bytes);
+        self.hasher.update(bytes);
         while !bytes.is_empty() {
             let ((question, entry), rest) = postcard::take_from_bytes(bytes).ok()?;
             let Record { step, found, .. } = Record::of(question, entry, self.earlier_rules);
@@ -130,6 +132,15 @@ impl Notes {
             steps.extend(step);
         }
         Some(steps)
+    }
+
+    /// Whether the named notes are these with `more` after them, or a beginning of that.
+    pub fn continue_from(&self, theirs: NotesName, more: &[u8]) -> bool {
+        let (mut hasher, rest) = match (theirs.bytes as usize).checked_sub(self.bytes.len()) {
+            Some(further) => (self.hasher.clone(), more.get(..further)),
+            None => (blake3::Hasher::new(), self.bytes.get(..theirs.bytes as usize)),
+        };
+        rest.is_some_and(|rest| NotesName::of(hasher.update(rest)) == theirs)
     }
 
     pub fn answer(&self, question: Question) -> Option<&Found> {

@@ -1,5 +1,6 @@
 //! Dialogues with ranks in threads, which forget all that they hold at chosen orders.
 
+use std::cell::Cell;
 use std::sync::Mutex;
 use std::sync::mpsc::channel;
 
@@ -55,7 +56,7 @@ fn with_ranks<T>(job: &PauliJob, processes: u32, launcher: impl FnOnce(Ranks<'_>
         let payload = Payload::open(world.payload().try_clone()?, PAYLOAD_HEADER_BYTES)?;
         let mut propagator = payload.propagator(world)?;
         let reader = Reader::new(world, &payload, &mut propagator)?;
-        let mut servant = Servant::new(&reader, propagator);
+        let mut servant = Servant::new(&reader, propagator, payload.header.errors);
         loop {
             let request = (world.rank() == 0).then(|| taken.lock().unwrap().recv().ok()).flatten();
             let request = world.broadcast_value(&request)?;
@@ -313,5 +314,135 @@ fn a_client_that_has_lost_its_turn_writes_over_no_step_and_leaves_no_half_of_one
             let (_, added) = converse(1000, &[&own], &mut interrupt).unwrap();
             assert_eq!(converse(3000, &[], &mut |_| true), Some((confirmed + added, 0)), "{held} {lost}");
         });
+    }
+}
+
+/// A client whose next orders go to other ranks than its last.
+fn wanderer<'a>(first_id: u64, ranks: &'a Cell<Ranks<'a>>) -> impl FnMut(Vec<u8>) -> Option<Vec<u8>> + 'a {
+    let mut ids = first_id..;
+    move |request| ranks.get()((ids.next()?, request), false)
+}
+
+fn reply_to(dialogue: &mut Dialogue<'_>, line: &Value) -> std::result::Result<Reply, Broken> {
+    dialogue.reply(line.to_string().as_bytes(), None)
+}
+
+/// Has a new client go on from no steps, and returns how many the ranks had, with its replies.
+fn visit(job: &PauliJob, ranks: Ranks<'_>, first_id: u64, lines: &[Value]) -> (usize, Vec<Reply>) {
+    let ranks = Cell::new(ranks);
+    let mut ask = wanderer(first_id, &ranks);
+    let mut dialogue = Dialogue::begin(job.clone(), Input::default(), &mut ask, &drop).unwrap();
+    let steps = dialogue.standing(false).unwrap().steps;
+    reply_to(&mut dialogue, &json!({"steps": 0})).unwrap();
+    (steps, lines.iter().map(|line| reply_to(&mut dialogue, line).unwrap()).collect())
+}
+
+/// Two folders share some steps, and then each has its own: fewer, as many or more, and of equal lengths or not.
+#[test]
+fn a_client_writes_only_into_notes_that_its_own_continue() {
+    let grown = job(&json!({}), &[rotation(5)]);
+    let step = |angle: f64, gates| json!({"grow": vec![json!({"pauli": "X2 Y3", "angle": angle}); gates]});
+    for (shared, further, gates) in [(0, 1, 1), (0, 2, 1), (0, 3, 1), (1, 1, 1), (1, 1, 9), (2, 1, 1), (1, 0, 1)] {
+        let own = [step(0.1, 1), step(0.2, 1), step(0.3, 1)];
+        let others = [&own[..shared], &vec![step(0.4, gates); further][..]].concat();
+        with_ranks(&grown, 2, |first| {
+            with_ranks(&grown, 2, |second| {
+                let (_, confirmed) = visit(&grown, second, 2000, &others);
+                let ranks = Cell::new(first);
+                let mut ask = wanderer(1000, &ranks);
+                let mut client = Dialogue::begin(grown.clone(), Input::default(), &mut ask, &drop).unwrap();
+                client.standing(false).unwrap();
+                own[..2].iter().for_each(|line| _ = reply_to(&mut client, line).unwrap());
+                ranks.set(second);
+                let (reply, case) = (reply_to(&mut client, &own[2]), format!("{shared} {further} {gates}"));
+                match (shared, further) {
+                    // Those ranks have only gone back, and get the confirmed steps again.
+                    (1, 0) => {
+                        assert_eq!(visit(&grown, second, 3000, &own), (3, converse(&grown, &own, 2, &[]).0));
+                        assert!(reply.is_ok() && client.take_news_of_repair() && !client.take_news_of_repair());
+                        return;
+                    }
+                    (2, _) => assert!(matches!(reply, Ok(Reply::Refusal(_))), "{case}: {reply:?}"),
+                    _ => assert!(matches!(reply, Err(Broken::OtherHistory)), "{case}: {reply:?}"),
+                }
+                assert_eq!(visit(&grown, second, 3000, &others), (others.len(), confirmed), "{case}");
+            })
+        });
+    }
+}
+
+/// Both sets of ranks read the terms for the same order. The client hears the first, and then speaks to the second.
+#[test]
+fn ranks_keep_no_answer_that_was_judged_by_other_notes() {
+    let grown = job(&json!({}), &[rotation(5)]);
+    let [own, other] = [0.1, 0.2].map(|angle| json!({"grow": [{"pauli": "X2 Y3", "angle": angle}]}));
+    with_ranks(&grown, 1, |first| {
+        with_ranks(&grown, 1, |second| {
+            let (_, confirmed) = visit(&grown, second, 2000, std::slice::from_ref(&other));
+            let (mut ids, is_armed, has_moved) = (0.., Cell::new(false), Cell::new(false));
+            let mut ask = |request: Vec<u8>| {
+                let request = (ids.next()?, request);
+                if has_moved.get() {
+                    return second(request, false);
+                }
+                if is_armed.get() {
+                    has_moved.set(second(request.clone(), false).is_some());
+                }
+                first(request, false)
+            };
+            let mut client = Dialogue::begin(grown.clone(), Input::default(), &mut ask, &drop).unwrap();
+            client.standing(false).unwrap();
+            is_armed.set(true);
+            assert!(matches!(reply_to(&mut client, &own), Ok(Reply::Refusal(_))));
+            assert_eq!(visit(&grown, second, 3000, std::slice::from_ref(&other)), (1, confirmed));
+        })
+    });
+}
+
+/// The stand-in reads the same file, and gets to each later line in turn while the first host waits at each earlier one.
+#[test]
+fn a_launcher_that_returns_gives_a_file_the_replies_of_a_calm_run() {
+    let grown = job(&json!({}), &[rotation(5)]);
+    let (grow, steps) = (|seed| json!({"grow": [rotation(seed)]}), |count: u32| json!({"steps": count}));
+    let bad = json!({"grow": [{"pauli": "X2", "angle": 0.3}], "at": "nowhere"});
+    let point = |number: u32| json!([0.1, number]);
+    let lines = [
+        [point(1), steps(1), point(2), steps(0), grow(77), point(3), steps(2), point(4)],
+        [steps(1), bad, steps(1), point(5), steps(2), steps(1), grow(78), point(6)],
+    ]
+    .concat();
+    let input = Input::of_file(lines.iter().map(Value::to_string));
+    let read = |pause: usize, progress: usize| {
+        with_ranks(&grown, 1, |ranks| {
+            let ranks = Cell::new(ranks);
+            let [mut first, mut second] = [1000, 2000].map(|id| wanderer(id, &ranks));
+            let begin = |ask| Dialogue::begin(grown.clone(), input, ask, &drop).unwrap();
+            let (mut host, mut replies) = (begin(&mut first), Vec::new());
+            host.standing(false).unwrap();
+            replies.extend(lines[..pause].iter().map(|line| reply_to(&mut host, line).unwrap()));
+            let mut stand_in = begin(&mut second);
+            lines[..progress].iter().for_each(|line| _ = reply_to(&mut stand_in, line).unwrap());
+            replies.extend(lines[pause..].iter().map(|line| reply_to(&mut host, line).unwrap()));
+            replies
+        })
+    };
+    let calm = read(0, 0);
+    for pause in 0..lines.len() {
+        for progress in [5, lines.len()] {
+            assert_eq!(read(pause, progress), calm, "{pause} {progress}");
+        }
+    }
+}
+
+#[test]
+fn a_stored_answer_has_the_errors_that_the_job_asks_for_whatever_its_client_does() {
+    let with = |fields: Value| job(&fields, &[rotation(5), rotation(77)]);
+    let settings = [json!({"estimate": true}), json!({}), json!({"errors": false})].map(with);
+    let lines = [json!([0.1, 0.2]), json!([0.1, 0.2]), json!([0.7, 1.1])];
+    for served in &settings {
+        let expected = converse(served, &lines, 1, &[]).0;
+        for own in &settings {
+            assert_eq!(with_ranks(served, 1, |ranks| visit(own, ranks, 0, &lines).1), expected);
+        }
     }
 }
