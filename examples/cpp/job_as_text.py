@@ -6,7 +6,7 @@ import sys
 from pathlib import Path
 
 FIELDS = {"kind", "qubits", "observable", "gates", "parameters", "evaluate_at", "max_weight", "min_coefficient"}
-FIELDS |= {"errors"}
+FIELDS |= {"errors", "converted"}
 
 
 def counted(pauli: str) -> str:

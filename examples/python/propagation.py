@@ -19,7 +19,7 @@ Words = NDArray[np.uint64]
 X = np.uint64(0x5555_5555_5555_5555)
 
 FIELDS = {"kind", "qubits", "observable", "gates", "parameters", "evaluate_at", "max_weight", "min_coefficient"}
-FIELDS |= {"errors"}
+FIELDS |= {"errors", "converted"}
 
 
 def string(pauli: str, axes: str = "IXZY") -> int:

@@ -10,9 +10,8 @@ from typing import Any
 import numpy as np
 
 from hashferry._descent import Sample, Vector
-from hashferry._driver import PauliJob, PauliResult, fields_of, result_of
+from hashferry._driver import PauliJob, PauliResult, fields_of, noise_parameter, result_of
 from hashferry._native import UsageError
-from hashferry._start import guard_of
 
 LIMITS = ("max_weight", "max_length")
 
@@ -58,8 +57,7 @@ class Builds:
         self._known: dict[bytes, Sample] = {}
         self._latest: Sample | None = None
         self._has_ranks = True
-        guard = guard_of(job)
-        self.held = [] if guard is None or guard.noise_factor is None else [guard.noise_factor]
+        self.held = [] if (place := noise_parameter(self.fields)) is None else [place]
         """The parameters that stay as they are. More noise is no way to a minimum."""
         self._held_values = self.job.parameters[self.held]
 

@@ -10,7 +10,6 @@ from typing import Any, Literal
 
 from hashferry._driver import DOUBTS, LOGGED_DOUBTS, PauliResult, Verdict, fields_of, launch, result_of, solve_options
 from hashferry._native import AccuracyWarning
-from hashferry._start import check_fields
 
 
 @dataclasses.dataclass(frozen=True)
@@ -71,7 +70,6 @@ def converge(
         raise ValueError("tolerance must be finite and above 0")
     within = [] if seconds is None else [f"--within={math.ceil(seconds * 1000)}ms"]
     within += ["--estimate"] if allows_estimate(job) else []
-    check_fields(job)
     named = {"memory": memory, "max_restarts": max_restarts, "machines": machines, "tolerance": tolerance}
     arguments = ["solve", "--fit", "--json", "--tidy", *within, *solve_options(processes, dir, timeout, options, named)]
     found = launch(job, arguments, lambda *_: None, LOGGED_DOUBTS).only_line()

@@ -15,9 +15,8 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from hashferry._launcher import DROPPED_SECONDS, Launcher, Reply
-from hashferry._native import AccuracyWarning, BudgetError, InputError, UsageError
+from hashferry._native import AccuracyWarning, BudgetError, InputError, UsageError, check_job
 from hashferry._pipes import LINES_AHEAD, above_standard_streams
-from hashferry._start import check_fields, guard_of
 from hashferry._strings import real
 
 Accuracy = Literal["exact", "estimated", "strayed", "unknown"]
@@ -202,8 +201,7 @@ class PauliJob:
         return client
 
     def _start(self, job: str | os.PathLike[str] | Mapping[str, Any], arguments: Sequence[str]) -> None:
-        self._standing, self.summary, self._guard = Standing(), None, guard_of(job)
-        check_fields(job)
+        self._standing, self.summary = Standing(), None
         self._has_refused = False
         self._told_doubts: dict[str, int] = {}
         self._launcher = launch(job, arguments, self._standing.note, (*LOGGED_DOUBTS, *self._expected_warnings))
@@ -318,10 +316,7 @@ class PauliJob:
         """
         if "grown_steps" not in self._launcher.ready:
             raise BadCallError("a job with a gradient cannot grow. `hashferry.Objective` can add a gate to one")
-        gates = list(gates)
         request = {"grow": plain_entries(gates), "at": at}
-        if self._guard is not None:
-            self._guard.check_step(gates, is_at_end=at == "end")
         try:
             (reply,) = self._ask([request])
         except (BudgetError, ValueError):
@@ -446,8 +441,23 @@ def job_text(job: Mapping[str, Any], *, allow_nan: bool = True) -> str:
 
 
 def fields_of(job: str | os.PathLike[str] | Mapping[str, Any]) -> dict[str, Any]:
-    """A copy of a job's fields, as its file has them."""
-    return dict(json.loads(job_text(job) if isinstance(job, Mapping) else Path(job).read_text(encoding="utf-8-sig")))
+    """A copy of a job's fields, as its file has them. The launcher's reader checks the job first, as it was given."""
+    name = "the job" if isinstance(job, Mapping) else os.fspath(job)
+    try:
+        text = job_text(job).encode() if isinstance(job, Mapping) else Path(job).read_bytes()
+    except OSError as error:
+        raise InputError(f"cannot read {name}: {error.strerror}") from None
+    try:
+        check_job(text)
+    except InputError as error:
+        raise InputError(f"{name}: {error}") from None
+    return dict(json.loads(text.decode("utf-8-sig")))
+
+
+def noise_parameter(fields: Mapping[str, Any]) -> int | None:
+    """The place of a converted job's `noise_factor` among its parameters."""
+    place = (fields.get("converted") or {}).get("noise_parameter")
+    return None if place is None else int(place)
 
 
 def with_real_observable(job: Mapping[str, Any]) -> dict[str, Any]:

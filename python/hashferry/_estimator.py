@@ -23,6 +23,7 @@ from qiskit.quantum_info import PauliList, SparseObservable, SparsePauliOp
 import hashferry.qiskit
 from hashferry._driver import PauliJob, PauliResult, job_text
 from hashferry._native import AccuracyWarning, InputError
+from hashferry._notes import without_notes
 from hashferry._qiskit_steps import DEFAULT_FORMULAS
 from hashferry._qiskit_terms import paulis, terms
 
@@ -118,7 +119,9 @@ class Estimator(BaseEstimatorV2):  # type: ignore[misc]
     def _converted(self, circuit: QuantumCircuit) -> Entry:
         # A PUB's observables are on the circuit's own qubits, whether or not it was transpiled.
         point = np.zeros(circuit.num_parameters)
-        return hashferry.qiskit.job(circuit, identity(circuit.num_qubits), point, laid_out=True, **self._fields)
+        fields = hashferry.qiskit.job(circuit, identity(circuit.num_qubits), point, laid_out=True, **self._fields)
+        # Nothing is added to it, and the notes of one circuit would keep another off the same ranks.
+        return without_notes(fields)
 
     def _run_pubs(self, read: list[ReadPub], jobs: dict[int, Entry | None]) -> list[PubResult]:
         with self._lock:

@@ -41,6 +41,7 @@ __all__ = [
     "UsageError",
     "Variable",
     "World",
+    "check_job",
     "digest",
     "join",
     "join_gathered",
@@ -49,6 +50,7 @@ __all__ = [
     "local_worlds",
     "mixing_hash",
     "owner",
+    "pauli_strings",
 ]
 
 _T = TypeVar("_T")
@@ -94,6 +96,15 @@ def layout_of_set(set: object) -> tuple[bytes, int, int] | None: ...
 def lay_out_set(set: object, members: list[Any], layout: tuple[bytes, int, int]) -> None: ...
 def digest(chunks: Iterable[bytes]) -> int:
     """The first 64 bits of their BLAKE3 hash, lowest byte first."""
+
+def check_job(text: bytes, *, only_conflicts: bool = False) -> None:
+    """Raises `InputError` if the launcher would refuse this job file.
+
+    With `only_conflicts`, it passes a job that is incomplete or malformed, since that may yet be changed.
+    """
+
+def pauli_strings(terms: bytes, qubits: int) -> list[str]:
+    """The string of each term in a JSON list, as a job takes it: in capitals, by rising qubits, with no identities."""
 
 def owner(hashes: _U32, processes: int) -> _U32:
     """The rank that owns each hash."""

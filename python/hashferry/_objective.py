@@ -1,6 +1,7 @@
 """A job as a function for any optimiser. It builds again by itself, and can gain gates."""
 
 import hashlib
+import json
 import os
 import threading
 from collections.abc import Callable, Iterable, Mapping, Sequence
@@ -12,9 +13,16 @@ from numpy.typing import ArrayLike
 
 from hashferry._builds import LIMITS, MovingJob
 from hashferry._descent import Sample, Vector
-from hashferry._driver import MOST_GROWTH, BadCallError, PauliResult, fields_of, job_text, plain_entries
-from hashferry._native import UsageError
-from hashferry._start import check_fields, guard_of
+from hashferry._driver import (
+    MOST_GROWTH,
+    BadCallError,
+    PauliResult,
+    fields_of,
+    job_text,
+    noise_parameter,
+    plain_entries,
+)
+from hashferry._native import InputError, UsageError, pauli_strings
 from hashferry._strings import first_clash, in_blocks
 
 Entry = dict[str, Any]
@@ -43,15 +51,8 @@ class Objective:
     """How many it has made."""
 
     def __init__(self, job: str | os.PathLike[str] | Mapping[str, Any], processes: int, **options: Any) -> None:
-        check_fields(job)
-        self._processes, self._options, self._guard = processes, options, guard_of(job)
-        try:
-            self._fields = fields_of(job)
-            self._point = np.array(self._fields.get("parameters") or [], np.float64).reshape(-1)
-        except (OSError, TypeError, ValueError):
-            # The launcher names the mistake, and its place in the user's own file.
-            MovingJob(job, processes).close()
-            raise
+        self._processes, self._options, self._fields = processes, options, fields_of(job)
+        self._point = np.array(self._fields.get("parameters") or [], np.float64)
         if self._fields.get("gradient") is False:
             raise UsageError("the job has no gradient, and an `Objective` needs one")
         self._shared_job = job if has_other_hosts(options) else None
@@ -166,7 +167,8 @@ class Objective:
 
         At the "start" it acts after the job's `preparation` and before all other gates, and at the "end" after all.
         """
-        if clash := first_clash(terms_of(generator)):
+        generator = list(generator)
+        if clash := first_clash([{"pauli": string} for string in self._strings(terms_of(generator))]):
             raise BadCallError(f"the generator's strings {clash} do not commute; add it in several steps")
         with self._lock:
             gates, point = self._joined(self._rotations(generator, len(self._point)), at), np.append(self._point, 0.0)
@@ -175,7 +177,7 @@ class Objective:
 
     def _held_places(self, point: Vector) -> list[int]:
         """An optimiser would find any value by changing the noise."""
-        if self._guard is None or (place := self._guard.noise_factor) is None:
+        if (place := noise_parameter(self._fields)) is None:
             return []
         # JAX rounds it to 32 bits.
         if np.float32(point[place]) != np.float32(self._own_point[place]):
@@ -185,10 +187,18 @@ class Objective:
             )
         return [place]
 
+    def _strings(self, terms: list[Entry]) -> list[str]:
+        """In one spelling, so that they can be compared."""
+        try:
+            return pauli_strings(json.dumps(terms).encode(), int(self._fields["qubits"]))
+        except InputError as error:
+            raise BadCallError(f"the generator: {error}") from None
+
     def _rotations(self, generator: Generator, parameter: int) -> list[Entry]:
         gates = terms_of(generator)
-        for gate in gates:
-            gate.update(parameter=parameter, scale=gate.pop("coefficient"))
+        for gate, string in zip(gates, self._strings(gates), strict=True):
+            spelling = {"pauli": string} if gate.get("pauli") is not None else {}
+            gate.update(spelling, parameter=parameter, scale=gate.pop("coefficient"))
         gates = [gate for gate in gates if gate.get("pauli") or gate.get("majorana")]
         # Under a limit, a block keeps the number of particles.
         return in_blocks(gates) if any(self._fields.get(name) is not None for name in LIMITS) else gates
@@ -199,8 +209,6 @@ class Objective:
         own = list(self._fields["gates"])
         if at not in ("start", "end"):
             raise BadCallError(f'at is "start" or "end", not {at!r}')
-        if self._guard is not None:
-            self._guard.check_step(gates, is_at_end=at == "end")
         may_make_state = any("gate" in gate or "angle" in gate for gate in own)
         if at == "start" and may_make_state and self._fields.get("preparation") is None:
             raise BadCallError(
@@ -223,6 +231,12 @@ class Objective:
         self.builds += 1
 
     def _start(self, gates: Any, point: Vector) -> None:
+        # Gates that are refused must leave the old job running.
+        if self._job is not None:
+            try:
+                fields_of({**self._fields, "gates": gates, "parameters": point})
+            except InputError as error:
+                raise BadCallError(str(error)) from None
         self.close()
         self._launched_gates = gates
         if self._shared_job is not None:

@@ -1,5 +1,6 @@
 """Qiskit's circuits and operators as `pauli` jobs. It needs `pip install 'hashferry[qiskit]'`."""
 
+import contextlib
 import math
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import Any
@@ -10,16 +11,16 @@ from qiskit.circuit import Parameter, ParameterExpression, QuantumCircuit
 from qiskit.quantum_info import Clifford, PauliList, SparsePauliOp
 from qiskit.transpiler import TranspileLayout
 
+from hashferry._driver import job_text
 from hashferry._estimator import Estimator
-from hashferry._native import InputError
+from hashferry._native import InputError, check_job
+from hashferry._notes import Conversion, is_converted_noise, note
 from hashferry._qasm import load
 from hashferry._qiskit_noise import Model
 from hashferry._qiskit_parts import CLIFFORDS as CLIFFORDS
 from hashferry._qiskit_parts import Named, Noise, Rotation, Step, quarter_turns
-from hashferry._qiskit_series import ConvertedGates
 from hashferry._qiskit_steps import steps, steps_by_instruction
 from hashferry._qiskit_terms import Observable, paulis, term_count, terms, unmerged_terms
-from hashferry._start import ConvertedNoise, GuardedQubits, check_fields
 from hashferry._strings import real, string
 
 __all__ = ["Estimator", "gates", "job", "load", "operator", "terms"]
@@ -28,6 +29,9 @@ Entry = dict[str, Any]
 
 # Transpilers write Clifford gates as rotations of one qubit by π/2.
 QUARTER_TURNS = {"X": ["sx"], "Y": ["z", "h"], "Z": ["s"]}
+
+# These fields conflict with no circuit, so a job that has no others need not be read at once.
+CUT_OFFS = {"min_coefficient", "max_weight", "max_length", "max_terms", "errors", "estimate", "absorb"}
 
 # Stands for 1 in a product.
 UNIT = Parameter("hashferry's unit")
@@ -60,42 +64,39 @@ def job(
     where it starts. `end_laid_out` says that steps at the end are on those where it ends.
     """
     point, summed, has_term_values = point_of(circuit, parameters), paulis(observable), bool(fields.get("term_values"))
-    qubits, layout, model = (
-        GuardedQubits(circuit.num_qubits),
-        layout_of(circuit),
-        None if noise is None else Model(noise),
-    )
+    known, layout, model = Conversion(), layout_of(circuit), None if noise is None else Model(noise)
     check_qubits(circuit, summed, laid_out, has_term_values)
     if layout is not None:
-        qubits.are_moved = not (start_laid_out or is_in_order(layout.initial_index_layout(filter_ancillas=True)))
-        qubits.end_moved = not (end_laid_out or is_in_order(layout.final_index_layout()))
-    qubits.resets, qubits.earlier_resets, qubits.measurements = {}, {}, {}
+        known.start_moved = not (start_laid_out or is_in_order(layout.initial_index_layout(filter_ancillas=True)))
+        known.end_moved = not (end_laid_out or is_in_order(layout.final_index_layout()))
     used = set(() if fields.get("initial_state") is None else fields["initial_state"])
     if preparation is not None:
-        fields["preparation"] = prepared(preparation, qubits, used, model)
-    own = converted(circuit, qubits, used, model)
+        fields["preparation"] = prepared(preparation, circuit.num_qubits, known, used, model)
+    own = converted(circuit, known, used, model)
     # A factor of 0 is one, and False is none.
     if noise_factor is not None and (noise_factor or np.asarray(noise_factor).dtype != bool):
         tie_rates(own, len(point))
-        qubits.noise_factor = len(point)
+        known.noise_parameter = len(point)
         point.append(float(noise_factor))
     if any(map(is_quarter_turn, own)):
         fields.setdefault("absorb", True)
     listed = unmerged_terms(observable) if has_term_values else terms(summed)
     is_unsure = not laid_out and is_moved(circuit, summed, has_term_values=True)
-    if is_unsure or not len(listed) == len(summed) == term_count(observable):
-        qubits.other_terms = listed
-    needs_guard = len(point) > 0 or any(vars(qubits).values())
-    qubits.own_gates = tuple(own)
+    if listed and (is_unsure or not len(listed) == len(summed) == term_count(observable)):
+        note(listed[0], merged=True)
     found = {
         "kind": "pauli",
-        "qubits": qubits if needs_guard else int(qubits),
+        "qubits": circuit.num_qubits,
         "observable": listed,
         "gates": own,
         "parameters": point,
+        **known.as_fields(),
         **fields,
     }
-    check_fields(found)
+    # The launcher makes the same check, whatever is added later. It names a field of the wrong form too.
+    with contextlib.suppress(TypeError, ValueError):
+        if fields.keys() - CUT_OFFS:
+            check_job(job_text(found).encode(), only_conflicts=True)
     return found
 
 
@@ -191,25 +192,27 @@ def is_in_order(places: Sequence[int]) -> bool:
     return all(place == qubit for qubit, place in enumerate(places))
 
 
-def converted(circuit: QuantumCircuit, qubits: GuardedQubits, used: set[int], model: Model | None) -> ConvertedGates:
-    found, indices = ConvertedGates(), numbered(circuit.parameters)
-    found.starts, found.wires = [0], []
-    for wires, own in steps_by_instruction(circuit, range(qubits), model=model):
-        found.extend(entries(unitary(own, used, qubits.resets, qubits.measurements), indices))
-        found.starts.append(len(found))
-        found.wires.append(tuple(wires))
-    return found
+def converted(circuit: QuantumCircuit, known: Conversion, used: set[int], model: Model | None) -> list[Entry]:
+    found: list[Entry] = []
+    indices, instructions = numbered(circuit.parameters), []
+    for wires, own in steps_by_instruction(circuit, range(circuit.num_qubits), model=model):
+        added = entries(unitary(own, used, known.resets, known.measurements), indices)
+        instructions.append(f"{len(added)}:{','.join(map(str, wires))}")
+        found += added
+    return known.framed(found, " ".join(instructions))
 
 
 def tie_rates(own: Iterable[Entry], parameter: int) -> None:
-    for entry in own:
-        if isinstance(entry, ConvertedNoise):
-            entry.has_factor = True
-            entry.update(parameter=parameter, scale=entry.pop("rate"))
+    for entry in filter(is_converted_noise, own):
+        note(entry, rate="factored").update(parameter=parameter, scale=entry.pop("rate"))
 
 
 def prepared(
-    preparation: QuantumCircuit | Clifford | Sequence[Entry], qubits: GuardedQubits, used: set[int], model: Model | None
+    preparation: QuantumCircuit | Clifford | Sequence[Entry],
+    qubits: int,
+    known: Conversion,
+    used: set[int],
+    model: Model | None,
 ) -> list[Entry]:
     if isinstance(preparation, Clifford):
         # It names no gates that a model could know.
@@ -220,7 +223,7 @@ def prepared(
     if preparation.num_qubits != qubits:
         raise InputError(f"the circuit has {qubits} qubits, but the preparation has {preparation.num_qubits}")
     found: list[Entry] = []
-    for step in unitary(steps(preparation, range(qubits), model=model), used, qubits.earlier_resets):
+    for step in unitary(steps(preparation, range(qubits), model=model), used, known.earlier_resets):
         if isinstance(step, Noise):
             raise InputError(
                 f"a preparation cannot hold {step.place}. Put its gates at the start of the circuit. "
@@ -267,9 +270,8 @@ def entries(all_steps: Iterable[Step], indices: Mapping[Parameter, int]) -> list
         if isinstance(step, Rotation):
             found += rotations(step, indices)
         elif isinstance(step, Noise):
-            found += (
-                ConvertedNoise(noise=string(letters, step.qubits), rate=rate) for letters, rate in step.generators
-            )
+            channels = ({"noise": string(letters, step.qubits), "rate": rate} for letters, rate in step.generators)
+            found += (note(channel, rate="fixed") for channel in channels)
         else:
             found.append({"gate": step.name, "qubits": step.qubits})
     return found

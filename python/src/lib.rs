@@ -11,6 +11,7 @@ mod compare;
 mod digest;
 mod error;
 mod hash;
+mod job;
 mod join;
 mod kept;
 mod keys;
@@ -43,6 +44,7 @@ mod _native {
         digest::digest,
         error::{BudgetError, Error, InputError, PartnerLostError, UsageError},
         hash::{PyLinearHash, mixing_hash, owner},
+        job::{check_job, pauli_strings},
         join::{join, join_gathered, local_worlds},
         keys::{PyColumn, PyKeys},
         layer::PyOpenLayer,

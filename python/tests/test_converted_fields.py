@@ -16,7 +16,6 @@ from qiskit.transpiler import CouplingMap
 from qiskit_aer import AerSimulator, noise
 
 from hashferry import InputError, PauliJob, minimize
-from hashferry._start import check_fields
 from hashferry.qiskit import gates, job
 
 ROOT = Path(__file__).parents[2]
@@ -56,9 +55,13 @@ def test_every_field_of_a_job_file_is_classified():
     )
     names = re.findall(r'"(\w+)"', listed)
     assert "max_terms" in names
-    check_fields({**dict.fromkeys(set(names) - {"term_values"}, ()), **job(routed(), "ZZZ")})
-    with pytest.raises(InputError, match="no field 'samples'"):
-        job(routed(), "ZZZ", samples=1)
+    neutral = {"kind", "qubits", "observable", "parameters", "evaluate_at", "gradient", "check", "absorb", "errors"}
+    neutral |= {"error_terms", "min_coefficient", "max_weight", "max_length", "max_terms", "slope_floor", "estimate"}
+    neutral |= {"takes_gates"}
+    checks = (ROOT / "crates/workloads/src/job/read/converted.rs").read_text()
+    assert [name for name in names if name not in neutral and f'"{name}"' not in checks] == []
+    with pytest.raises(InputError, match='unknown field "samples"'):
+        evaluate(job(routed(), "ZZZ", samples=1))
 
 
 @pytest.mark.parametrize("name", READOUTS)
@@ -130,9 +133,11 @@ def test_a_brick_wall_is_no_reordered_circuit_but_two_transpiled_dimers_are():
         wall.rxx(0.2, [0, 2, 1, 3], [1, 3, 2, 4])
         dimers.rxx(0.4, [0, 2], [1, 3])
         dimers.ry(0.5, range(4))
-    assert job(wall, "IIIIZ", values_of_last=[2, 4, 6, 8])["values_of_last"] == [2, 4, 6, 8]
+    afresh = {"gradient": False, "preparation": []}
+    assert len(evaluate(job(wall, "IIIIZ", values_of_last=[2, 4, 6, 8], **afresh)).values) == 4
+    dimers = transpile(dimers, basis_gates=["rxx", "ry"], optimization_level=0)
     with pytest.raises(InputError, match="may have moved gates"):
-        job(transpile(dimers, basis_gates=["rxx", "ry"], optimization_level=0), "IIIZ", values_of_last=[6, 12])
+        job(dimers, "IIIZ", values_of_last=[6, 12], **afresh)
 
 
 def model_of(name, qubits):
@@ -273,7 +278,7 @@ def test_a_joined_step_that_equals_the_circuit_is_told_from_it():
     after_reset, measured = job(reset.compose(step), "Z"), job(step.measure_all(inplace=False), "Z")
     assert evaluate(measured | {"gates": gates(step) + measured["gates"]}).value == pytest.approx(np.cos(1))
     with pytest.raises(InputError, match="cannot be expressed"):
-        check_fields(after_reset | {"gates": gates(step) + after_reset["gates"]})
+        evaluate(after_reset | {"gates": gates(step) + after_reset["gates"]})
 
 
 def test_joined_gates_pass_no_reset_or_measurement():
@@ -288,7 +293,7 @@ def test_joined_gates_pass_no_reset_or_measurement():
             for qubit in range(2)
         )
         with pytest.raises(InputError, match="cannot be expressed"):
-            check_fields(first)
+            evaluate(first)
         assert evaluate(second).value == pytest.approx(-(np.cos(0.5) ** 2))
 
 

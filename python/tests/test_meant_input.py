@@ -68,7 +68,7 @@ def test_what_goes_before_a_circuit_that_starts_elsewhere_must_say_its_qubits(wi
     assert value(fields) == exact(tangled())
     for start in ({"initial_state": [0]}, {"preparation": gates(flip)}, {"pool": [terms("Y")]}):
         with pytest.raises(InputError, match=f"{next(iter(start))}.*start_laid_out=True"):
-            job(circuit, observable, laid_out=True, **start)
+            job(circuit, observable, laid_out=True, **{"gradient": False, "preparation": [], **start})
         with pytest.raises(InputError, match="start_laid_out=True"):
             PauliJob({**fields, **start}, 1)
     with pytest.raises(InputError, match="start_laid_out=True"):
@@ -223,7 +223,7 @@ def test_nothing_may_act_on_a_qubit_before_its_reset() -> None:
     fields, refusal = job(circuit, OBSERVABLE, gradient=False, preparation=start), r"'reset' on qubits \[0\]"
     for before in ({"initial_state": [0]}, {"preparation": [{"gate": "x", "qubits": [0]}]}, {"pool": [terms("IIY")]}):
         with pytest.raises(InputError, match=refusal):
-            job(circuit, OBSERVABLE, **before)
+            job(circuit, OBSERVABLE, **{"gradient": False, "preparation": [], **before})
         with pytest.raises(InputError, match=refusal):
             PauliJob(copy.deepcopy(fields) | before, 1)
     with pytest.raises(InputError, match=r"'reset' on qubits \[2\]"):

@@ -2,6 +2,7 @@
 
 mod blocks;
 mod clifford;
+mod conversion;
 pub mod limits;
 pub mod named;
 mod order;
@@ -9,6 +10,7 @@ mod pauli;
 mod quarter_turns;
 mod read;
 mod readouts;
+mod series;
 mod string;
 mod synthetic;
 
@@ -17,13 +19,14 @@ use serde::{Deserialize, Serialize};
 pub(crate) use blocks::rotation_kinds;
 pub(crate) use clifford::{Absorbed, scaled};
 pub use clifford::{CLIFFORDS, Clifford};
+pub use conversion::Conversion;
 pub use order::TurnedAxes;
 pub(crate) use order::{CHOICE_OF_SIDES, EarlierSteps};
 pub use pauli::{
     Additions, Angle, Axis, Cut, ErrorFields, Factor, Fit, Gate, Method, Operator, PauliJob, PauliString, Query,
     Rebuild, Side, Step, Term,
 };
-pub use read::JobError;
+pub use read::{JobError, parse_strings};
 pub use readouts::Readouts;
 pub(crate) use string::majoranas;
 pub use synthetic::{Pattern, SyntheticJob, Values};

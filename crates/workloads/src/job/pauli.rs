@@ -6,7 +6,7 @@ use std::ops::Range;
 pub use hashferry::Angle;
 use serde::{Deserialize, Serialize};
 
-use super::{Clifford, Readouts, TurnedAxes, limits};
+use super::{Clifford, Conversion, Readouts, TurnedAxes, limits};
 
 /// An observable, and the circuit through which it is propagated. Every number and every gate's angle is finite.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -81,6 +81,9 @@ pub struct Additions {
     /// A `build` line may replace its gates. So its keys have room for all qubits, and the launcher keeps its observable.
     #[serde(skip)]
     pub takes_gates: bool,
+    /// If a converter made the job. It is no part of the fingerprint.
+    #[serde(skip)]
+    pub conversion: Option<Box<Conversion>>,
 }
 
 /// The terms of a search for the finest cut-off that fits.

@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::ops::Range;
 
 use super::JobError;
+use super::converted::NOTES;
 use super::node::{Node, Object};
 use super::pauli::{Strings, gate};
 use crate::job::{Axis, Factor, Gate, PauliJob, limits};
@@ -35,7 +36,7 @@ impl Blocks {
 
 /// The rotations of an entry that has a `block`.
 pub fn rotations(entry: Object<'_>, strings: &mut Strings, parameters: usize) -> Result<Vec<Gate>, JobError> {
-    let (entry, mut earlier) = (entry.only(&["block"])?, Earlier::default());
+    let (entry, mut earlier) = (entry.only(&["block", NOTES])?, Earlier::default());
     entry.required("block")?.list(limits::BLOCK_GATES, |node| {
         let rotation = rotation(node, strings, parameters)?;
         match earlier.add(&rotation.pauli) {

@@ -1,6 +1,7 @@
 //! From the bytes of a file to a valid job, or to an error that gives the place and the cause.
 
 mod blocks;
+mod converted;
 mod node;
 mod other;
 mod pauli;
@@ -14,7 +15,7 @@ use std::fmt;
 
 use node::Node;
 
-use super::{Job, PauliJob, Query, Rebuild, Step, limits};
+use super::{Job, PauliJob, PauliString, Query, Rebuild, Step, limits};
 
 const BYTE_ORDER_MARK: char = '\u{feff}';
 const NO_ROOM: &str = "this host has too little free memory to read the job's strings";
@@ -99,6 +100,12 @@ fn text(bytes: &[u8]) -> Result<&str, JobError> {
     Ok(text.trim_start_matches(BYTE_ORDER_MARK))
 }
 
+/// Reads a list of terms as an observable's is read, and gives the string of each.
+pub fn parse_strings(bytes: &[u8], qubits: u32) -> Result<Vec<PauliString>, JobError> {
+    let mut strings = pauli::Strings::new(qubits);
+    Node::root(text(bytes)?)?.list(limits::OBSERVABLE_ENTRIES, |node| Ok(strings.read(node, &node.object()?)?.string))
+}
+
 impl Job {
     /// Reads and checks the contents of a job file.
     pub fn parse(bytes: &[u8]) -> Result<Self, JobError> {
@@ -110,7 +117,19 @@ impl Job {
         let root = Node::root(text(bytes)?)?;
         let object = root.object()?;
         let is_pauli = object.required("kind")?.choice(&[("synthetic", false), ("pauli", true)])?;
-        if is_pauli { pauli::job(object, has_room) } else { synthetic::job(object) }
+        if !is_pauli {
+            return synthetic::job(object);
+        }
+        let mut job = pauli::job(object, has_room)?;
+        converted::read(&root.object()?, &mut job)?;
+        Ok(Self::Pauli(job))
+    }
+
+    /// What is wrong with a job that is well formed, but would not mean what the author of its converted circuit meant.
+    pub fn conflict_in(bytes: &[u8]) -> Option<JobError> {
+        let root = text(bytes).and_then(Node::root).ok()?;
+        let mut job = pauli::job(root.object().ok()?, || true).ok()?;
+        converted::read(&root.object().ok()?, &mut job).err()
     }
 }
 

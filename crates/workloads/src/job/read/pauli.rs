@@ -5,13 +5,15 @@ use std::num::NonZero;
 
 use super::JobError;
 use super::blocks::{self, Blocks};
+use super::converted::{self, NOTES};
 use super::node::{Node, Object, shorten};
 use crate::job::string::Phased;
 use crate::job::{
-    Additions, Angle, Axis, CLIFFORDS, Clifford, ErrorFields, Factor, Gate, Job, Method, PauliJob, PauliString, Query,
+    Additions, Angle, Axis, CLIFFORDS, Clifford, ErrorFields, Factor, Gate, Method, PauliJob, PauliString, Query,
     Rebuild, Term, limits, scaled,
 };
 
+/// A new field that names qubits, or reads the operator, needs a check in [`converted`].
 const FIELDS: &[&str] = &[
     "kind",
     "qubits",
@@ -41,9 +43,11 @@ const FIELDS: &[&str] = &[
     "term_values",
     "max_terms",
     "takes_gates",
+    NOTES,
 ];
 
-pub fn job(object: Object<'_>, has_room: fn() -> bool) -> Result<Job, JobError> {
+/// All but its notes, which [`converted::read`] adds.
+pub fn job(object: Object<'_>, has_room: fn() -> bool) -> Result<PauliJob, JobError> {
     let object = object.only(FIELDS)?;
     let qubits = object.required("qubits")?.whole(1..=limits::QUBITS)? as u32;
     let mut strings = Strings { has_room, ..Strings::new(qubits) };
@@ -102,7 +106,7 @@ pub fn job(object: Object<'_>, has_room: fn() -> bool) -> Result<Job, JobError> 
             return Err(node.error(format!("only a job with a gradient and at most {most} qubits takes this field")));
         }
     }
-    Ok(Job::Pauli(job))
+    Ok(job)
 }
 
 pub fn check_terms(node: Node<'_>, job: &PauliJob) -> Result<(), JobError> {
@@ -163,6 +167,9 @@ pub fn rebuild(job: &PauliJob, root: Node<'_>) -> Result<Option<Rebuild>, JobErr
     let object = root.object()?;
     let Some(list) = object.optional("build") else { return Ok(None) };
     let object = object.only(&["build", "slope_floor", "gates", "absorb"])?;
+    if let (Some(node), None) = (object.optional("absorb"), object.optional("gates")) {
+        return Err(node.error("this goes only with \"gates\"; the job's own gates keep its own setting"));
+    }
     let with_gates =
         object.optional("gates").map(|gates| with_gates(job, gates, object.optional("absorb"))).transpose()?;
     let point = point(list, &largest_scales(&with_gates.as_ref().unwrap_or(job).gates, job.parameters.len()))?;
@@ -175,6 +182,7 @@ fn with_gates(job: &PauliJob, list: Node<'_>, absorbs: Option<Node<'_>>) -> Resu
         return Err(list.error("only a job with \"takes_gates\": true can be built with other gates"));
     }
     let (gates, cliffords, blocks) = gates(list, &mut Strings::new(job.qubits), job.parameters.len())?;
+    converted::check_gates(job, list)?;
     let additions = Additions { cliffords, blocks: blocks.for_job(job), ..job.additions.clone() };
     let (observable, parameters) = (job.observable.clone(), job.parameters.clone());
     let mut other = PauliJob { observable, gates, parameters, evaluate_at: Vec::new(), additions, ..*job };
@@ -289,7 +297,7 @@ fn clifford(node: Node<'_>, qubits: u32, after: usize) -> Result<Clifford, JobEr
         let hint = "a rotation is written like {\"pauli\": \"Z0 Z1\", \"angle\": 0.3}";
         JobError { cause: format!("{}; {hint}", error.cause), ..error }
     })?;
-    let gate = gate.only(&["gate", "qubits"])?;
+    let gate = gate.only(&["gate", "qubits", NOTES])?;
     let list = gate.required("qubits")?;
     let (qubits, wanted) = (distinct_qubits(list, qubits)?, rules.len() / 2);
     if qubits.len() != wanted {
@@ -313,7 +321,7 @@ impl Strings {
         Self { qubits, room: limits::FACTORS, has_room: || true, unchecked_bytes: 0 }
     }
 
-    fn read(&mut self, node: Node<'_>, entry: &Object<'_>) -> Result<Phased, JobError> {
+    pub fn read(&mut self, node: Node<'_>, entry: &Object<'_>) -> Result<Phased, JobError> {
         let mut read = self.spell_out(node, entry)?;
         read.string.shrink_to_fit();
         self.unchecked_bytes += size_of_val(&read.string[..]) + 2 * size_of::<Gate>();
@@ -354,7 +362,7 @@ pub fn threshold(node: Node<'_>) -> Result<f64, JobError> {
 pub fn observable(list: Node<'_>, strings: &mut Strings) -> Result<Vec<Term>, JobError> {
     let (mut terms, mut places) = (Vec::new(), HashMap::new());
     list.list(limits::OBSERVABLE_ENTRIES, |node| {
-        let entry = node.object()?.only(&["pauli", "coefficient", "majorana"])?;
+        let entry = node.object()?.only(&["pauli", "coefficient", "majorana", NOTES])?;
         let read = strings.read(node, &entry)?;
         let sign = read.sign();
         let place = *places.entry(read.string).or_insert_with(|| {
@@ -373,7 +381,8 @@ pub fn observable(list: Node<'_>, strings: &mut Strings) -> Result<Vec<Term>, Jo
 }
 
 pub fn gate(node: Node<'_>, strings: &mut Strings, parameters: usize) -> Result<Gate, JobError> {
-    let gate = node.object()?.only(&["pauli", "angle", "parameter", "scale", "majorana", "gate", "noise", "block"])?;
+    let gate =
+        node.object()?.only(&["pauli", "angle", "parameter", "scale", "majorana", "gate", "noise", "block", NOTES])?;
     let read = strings.read(node, &gate)?;
     let angle = match (gate.optional("angle"), gate.optional("parameter"), gate.optional("scale")) {
         (Some(_), Some(_), _) => return Err(node.error("a gate takes \"angle\" or \"parameter\", not both")),
@@ -389,7 +398,7 @@ pub fn gate(node: Node<'_>, strings: &mut Strings, parameters: usize) -> Result<
 }
 
 fn channel(node: Node<'_>, entry: Object<'_>, qubits: u32, parameters: usize) -> Result<Gate, JobError> {
-    let entry = entry.only(&["noise", "rate", "parameter", "scale"])?;
+    let entry = entry.only(&["noise", "rate", "parameter", "scale", NOTES])?;
     let pauli = string(entry.required("noise")?, qubits)?;
     let angle = match (entry.optional("rate"), entry.optional("parameter"), entry.optional("scale")) {
         (Some(_), Some(_), _) => return Err(node.error("noise takes \"rate\" or \"parameter\", not both")),

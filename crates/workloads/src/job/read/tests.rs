@@ -222,3 +222,18 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn a_build_line_takes_absorb_only_with_gates() {
+    let Job::Pauli(job) = parse(&edit(PAULI, r#""qubits""#, r#""takes_gates": true, "qubits""#)) else { panic!() };
+    let error = job.parse_rebuild(br#"{"build": [0, 0], "absorb": true}"#).unwrap_err();
+    assert_eq!(error.path, "absorb");
+    assert!(job.parse_rebuild(br#"{"build": [0, 0], "absorb": true, "gates": []}"#).is_ok());
+}
+
+#[test]
+fn a_converters_notes_leave_the_job_its_name() {
+    let noted = edit(PAULI, r#""qubits""#, r#""converted": {"start_moved": true, "noise_parameter": 1}, "qubits""#);
+    let noted = edit(&noted, r#""X1","#, r#""X1", "converted": {"instructions": "1:1 2:0,1,2"},"#);
+    assert_eq!(parse(&noted).fingerprint(), parse(PAULI).fingerprint());
+}
