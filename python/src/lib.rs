@@ -28,6 +28,7 @@ mod set_order;
 mod shelf;
 mod state;
 mod steps;
+mod swaps;
 mod table;
 mod tape;
 mod variable;

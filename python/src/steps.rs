@@ -13,6 +13,7 @@ use pyo3::types::{PyBytes, PyDict};
 use crate::compare::digest;
 use crate::error::{UsageError, ensure, in_python};
 use crate::pickle::{dumps, loads};
+use crate::swaps::Names;
 use crate::world::PyWorld;
 
 const STEPS: &str = "hashferry._steps";
@@ -101,7 +102,7 @@ impl PyWorld {
     fn single(&self, single: Single, step: &Bound<'_, PyAny>) -> PyResult<Vec<u8>> {
         check_is_function(step)?;
         let (py, step) = (step.py(), step.as_unbound());
-        let run = |py: Python<'_>| match step.bind(py).call0()? {
+        let run = |py: Python<'_>| match Names::default().around(step.bind(py), || step.bind(py).call0())? {
             // For a new step, no bytes mean that an earlier release did its work.
             none if none.is_none() && matches!(single, Single::New { .. }) => Ok(dumps(&none)?.as_bytes().to_vec()),
             result => encode(&result),
@@ -115,7 +116,10 @@ impl PyWorld {
     #[pyo3(signature = (count, step))]
     fn steps<'py>(&self, py: Python<'py>, count: Option<u64>, step: Py<PyAny>) -> PyResult<Bound<'py, PyAny>> {
         check_is_function(step.bind(py))?;
-        let step = |world: &mut World, number| self.step(world, |py| stop_of(&step.bind(py).call1((number,))?));
+        let mut names = Names::default();
+        let step = |world: &mut World, number| {
+            self.step(world, |py| stop_of(&names.around(step.bind(py), || step.bind(py).call1((number,)))?))
+        };
         let end = self.section(py, |world| world.encoded_steps(count.unwrap_or(u64::MAX), digest_of_result, step))?;
         outcome(py, end.value().map(Option::unwrap_or_default).ok())
     }
@@ -141,7 +145,7 @@ impl PyWorld {
             world.write(path, |world, draft| {
                 let mut full_disk = None;
                 let outcome = self.step(world, |py| {
-                    let returned = step.bind(py).call1((draft,));
+                    let returned = Names::default().around(step.bind(py), || step.bind(py).call1((draft,)));
                     check_has_run(&returned.inspect_err(|exception| full_disk = as_full_disk(exception.value(py)))?)
                 });
                 full_disk.map_or(outcome, |error| Err(error.into()))

@@ -2,7 +2,7 @@
 //!
 //! Between steps, no name of the program leads to a variable's object, in the first run as in a resumed one.
 
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 
 use hashferry::{Kind, Result, Variable};
 use pyo3::prelude::*;
@@ -23,6 +23,8 @@ struct Value {
     form: Form,
     /// A resize knows a build's input by its pickle, so that must stay the same while the value does.
     alias: Mutex<Option<Alias>>,
+    /// It is kept for as long as the form is, since each step that asks for a shared variable ends with a comparison.
+    digest: OnceLock<u64>,
 }
 
 enum Form {
@@ -42,7 +44,7 @@ struct Alias {
 
 impl From<Form> for Value {
     fn from(form: Form) -> Self {
-        Self { form, alias: Mutex::default() }
+        Self { form, alias: Mutex::default(), digest: OnceLock::new() }
     }
 }
 
@@ -96,7 +98,7 @@ impl Value {
     }
 
     fn digest(&self) -> u64 {
-        in_python(|py| digest(&self.object(py)?))
+        *self.digest.get_or_init(|| in_python(|py| digest(&self.object(py)?)))
     }
 
     fn add(&mut self, other: &Self) -> Result<()> {
@@ -180,18 +182,20 @@ impl PyVariable {
         // Freeing an object may run any code, so that waits until the borrow has ended.
         let replace = |value| self.part.try_write().map(|mut held| std::mem::replace(&mut *held, value)).map_err(raise);
         // The library's own reference must not count as the program's.
-        let Value { form: earlier, mut alias } = replace(Form::Object(py.None()).into())?;
+        let Value { form: earlier, mut alias, digest } = replace(Form::Object(py.None()).into())?;
         let earlier = Some(earlier).filter(|_| unchanged.is_some());
         let form = match (Form::copy_of(object)?, earlier, unchanged) {
             // Each further copy of a set could have another order.
-            (Form::Pickle(pickle), Some(earlier), _) if is_unchanged(pickle.as_bytes(py)) => earlier,
+            (Form::Pickle(pickle), Some(earlier), _) if is_unchanged(pickle.as_bytes(py)) => {
+                return replace(Value { form: earlier, alias, digest }).map(drop);
+            }
             (form, Some(Form::Saved(saved)), Some(hash)) if hash != xxh3_128(saved.as_bytes(py)) => {
                 alias = Mutex::new(Some(Alias { saved, hash }));
                 form
             }
             (form, ..) => form,
         };
-        replace(Value { form, alias }).map(drop)
+        replace(Value { form, alias, digest: OnceLock::new() }).map(drop)
     }
 }
 
@@ -199,7 +203,7 @@ impl PyVariable {
 impl PyVariable {
     #[classmethod]
     fn shared(_class: &Bound<'_, PyType>, world: &PyWorld, name: &str, initial: &Bound<'_, PyAny>) -> PyResult<Self> {
-        Self::declare(world, name, initial, Kind::SharedSparsely { digest: Value::digest })
+        Self::declare(world, name, initial, Kind::Shared { digest: Value::digest })
     }
 
     #[classmethod]

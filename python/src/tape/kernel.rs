@@ -20,7 +20,8 @@ pub struct Methods<'a> {
     pub object: &'a Py<PyAny>,
     pub dtype: &'a Py<PyArrayDescr>,
     pub words: usize,
-    pub borrows: &'a StepBorrows,
+    /// What to take back after each call, if the steps are a tape's. A step of the solver's keeps all until its own end.
+    pub borrows: Option<&'a StepBorrows>,
 }
 
 /// What a method is told before its values.
@@ -65,7 +66,7 @@ impl Methods<'_> {
                 sums.copy_from_slice(lent.readonly().as_slice()?);
             }
             drop(result);
-            self.borrows.take_back(py)
+            self.borrows.map_or(Ok(()), |borrows| borrows.take_back(py))
         });
         Ok(())
     }

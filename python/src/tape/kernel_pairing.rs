@@ -91,7 +91,7 @@ impl PyKernelPairing {
         kernel: Py<PyAny>,
     ) -> PyResult<bool> {
         let (py, world, values) = (values.py(), self.world.get(), self.values.check(name, values)?);
-        let kernel = Methods { object: &kernel, dtype: &self.values.dtype, words: self.words, borrows: &world.borrows };
+        let kernel = Methods { object: &kernel, dtype: &self.values.dtype, words: self.words, borrows: None };
         refusable(world, py, |world| self.pairing.pass(world, &values, sums, kernel))
     }
 

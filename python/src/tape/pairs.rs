@@ -82,7 +82,8 @@ impl PyPairTape {
         let (py, world) = (values.py(), self.world.get());
         let check = |values: &Bound<'_, PyAny>| self.values.check(name, values);
         let values = Given::new(world, values, &check)?;
-        let kernel = Methods { object: &kernel, dtype: &self.values.dtype, words: self.words, borrows: &world.borrows };
+        let kernel =
+            Methods { object: &kernel, dtype: &self.values.dtype, words: self.words, borrows: Some(&world.borrows) };
         super::refusable(world, py, |world| self.tape.pass(world, &values, sums, kernel))
     }
 

@@ -46,11 +46,6 @@ pub trait Part: Send + Sync + 'static {
         None
     }
 
-    /// Whether that is done [only after some steps](crate::Kind::SharedSparsely).
-    fn is_compared_sparsely(&self) -> bool {
-        false
-    }
-
     /// For a part that retains layers: those that go when it is freed, as ascending ranges of handles.
     fn own_layers(&self) -> Option<Vec<Range<u64>>> {
         None
@@ -114,7 +109,7 @@ pub(super) type AnyPart = Arc<Held<dyn Part>>;
 
 struct Entry {
     part: Weak<Held<dyn Part>>,
-    /// A part outlasts its handles if it has layers to drop, or may have changed after its last comparison.
+    /// A part outlasts its handles if it has layers to drop.
     kept: Option<AnyPart>,
     /// A column goes with its table, without which it can be neither opened nor read back.
     table: Option<Weak<Held<dyn Part>>>,
@@ -122,8 +117,6 @@ struct Entry {
     origin: (String, usize),
     /// The last [`Part::shared_digest`] that was compared.
     shared_digest: Option<u64>,
-    /// How many sections have ended beside its declaration.
-    sections_ended: u64,
 }
 
 impl Entry {
@@ -135,13 +128,6 @@ impl Entry {
     fn live(&self) -> Option<AnyPart> {
         if self.is_freed() { None } else { self.part.upgrade() }
     }
-
-    /// What a comparison of all parts would note for this one, or 0.
-    fn uncompared_mark(&self, comparison: u64) -> Result<u64> {
-        let Some(held) = self.kept.as_ref().filter(|held| held.access.was_written.get()) else { return Ok(0) };
-        let digest = held.read()?.shared_digest().filter(|&digest| Some(digest) != self.shared_digest);
-        Ok(digest.map_or(0, |digest| mark(&held.access.name, digest, comparison)))
-    }
 }
 
 /// Stands for a shared value at one moment. Marks are added up, so their order does not count.
@@ -149,26 +135,10 @@ pub(super) fn mark(name: &str, digest: u64, moment: u64) -> u64 {
     xxh3_64_with_seed(name.as_bytes(), xxh3_64_with_seed(&digest.to_le_bytes(), moment))
 }
 
-/// Which shared parts are compared.
-#[derive(Clone, Copy)]
-pub(super) enum Compared {
-    All,
-    AfterStep,
-    AfterSection { depth: usize },
-}
-
-/// An optimiser runs thousands of short sections, and a digest of a large value would be most of each.
-const FIRST_COMPARED_SECTIONS: u64 = 8;
-
 /// In order of declaring, which puts a table before its columns.
 #[derive(Default)]
 pub(super) struct Parts {
     entries: Vec<Entry>,
-    /// How often all have been compared.
-    comparisons: u64,
-    /// The marks of parts that were freed before the next such comparison. They wait for it, since a garbage collector
-    /// may free a part sooner on one rank than on another.
-    marks_of_freed: u64,
     /// The [`Part::own_layers`] of each freed part, until they are dropped.
     layers_of_freed: Vec<Vec<Range<u64>>>,
 }
@@ -187,7 +157,6 @@ impl Parts {
                 "a step has freed {name:?}, which a resumed job would still have, since it skips that step; free it \
                  beside its declaration, and {SEE_PORTING}"
             );
-            self.marks_of_freed = self.marks_of_freed.wrapping_add(entry.uncompared_mark(self.comparisons)?);
             if let Some(held) = &entry.kept {
                 self.layers_of_freed.extend(held.read()?.own_layers());
             }
@@ -197,12 +166,6 @@ impl Parts {
 
     pub fn drop_layers_of_freed(&mut self, arena: &mut Arena) {
         self.layers_of_freed.drain(..).for_each(|ranges| arena.drop_ranges(ranges));
-    }
-
-    /// Stands for all changes that have yet to be compared.
-    pub fn uncompared_marks(&self) -> Result<u64> {
-        let mut marks = self.entries.iter().map(|entry| entry.uncompared_mark(self.comparisons));
-        marks.try_fold(self.marks_of_freed, |sum, mark| Ok(sum.wrapping_add(mark?)))
     }
 
     /// A resumed run skips the step, so it could never come to the place of a commit that has such a part.
@@ -220,7 +183,7 @@ impl State {
     /// Ends what a step has opened: no borrow is left, shared parts are compared, and scratch columns are as a resumed run
     /// would find them.
     pub(super) fn close_parts(&mut self, rounds: &mut Rounds) -> Result<()> {
-        self.compare_shared_parts(rounds, Compared::AfterStep)?;
+        self.compare_shared_parts(rounds)?;
         for held in self.gate.scratch().iter().filter_map(Weak::upgrade) {
             let mut rows = held.write()?;
             if held.access.was_written.take() {
@@ -231,31 +194,17 @@ impl State {
         Ok(())
     }
 
-    /// Compares those of the chosen parts that have changed. It fails if any part is borrowed.
-    pub(super) fn compare_shared_parts(&mut self, rounds: &mut Rounds, compared: Compared) -> Result<()> {
-        let Parts { entries, comparisons, marks_of_freed, .. } = &mut self.parts;
-        let mut moment = self.steps_ended;
-        if let Compared::All = compared {
-            rounds.links.note_shared("", std::mem::take(marks_of_freed));
-            (moment, *comparisons) = (*comparisons, *comparisons + 1);
-        }
-        for entry in entries {
+    /// Compares the shared parts that have changed. It fails if any part is borrowed.
+    pub(super) fn compare_shared_parts(&mut self, rounds: &mut Rounds) -> Result<()> {
+        let moment = self.steps_ended;
+        for entry in &mut self.parts.entries {
             let Some(held) = entry.part.upgrade() else { continue };
             let part = held.write()?;
             if held.access.was_written.get() {
                 held.access.check_form(part.form())?;
             }
-            let is_chosen = match compared {
-                Compared::All => true,
-                Compared::AfterStep => !part.is_compared_sparsely(),
-                Compared::AfterSection { depth } => {
-                    entry.sections_ended += u64::from(held.access.depth == depth);
-                    held.access.depth == depth && entry.sections_ended <= FIRST_COMPARED_SECTIONS
-                }
-            };
             // One rank may store the value that another has kept.
-            if is_chosen
-                && held.access.was_written.take()
+            if held.access.was_written.take()
                 && let Some(digest) = part.shared_digest()
                 && entry.shared_digest.replace(digest) != Some(digest)
             {
@@ -297,14 +246,13 @@ pub(super) fn add_part(world: &mut World, part: AnyPart) -> Result<()> {
         name != PLACE_REGION && state.parts.live().all(|other| other.access.name != *name),
         "{name:?} is declared twice"
     );
-    let is_kept = part.read().map(|part| part.is_compared_sparsely() || part.own_layers().is_some())?;
+    let is_kept = part.read().map(|part| part.own_layers().is_some())?;
     state.parts.entries.push(Entry {
         part: Arc::downgrade(&part),
         kept: is_kept.then(|| part.clone()),
         table: part.access.table().cloned(),
         origin: (name.clone(), part.access.depth),
         shared_digest: None,
-        sections_ended: 0,
     });
     if is_skipping {
         state.undeclared_parts.retain(|undeclared| undeclared != name);

@@ -2,7 +2,7 @@
 
 use hashferry_control::{Sizing, ToAgent};
 
-use super::part::{Compared, mark};
+use super::part::mark;
 use super::place::Section;
 use super::rebuild::{INPUTS_REGION, Inputs, RESIZE_REGION, prepare_rebuild};
 use super::resume::{arrive, arrive_before_checkpoints, use_state};
@@ -126,7 +126,7 @@ impl SectionRun<'_> {
         if let Some(first_layer) = state.place.running_build() {
             built = (layers.count_sources(rounds, Layer(first_layer))?, inputs);
         }
-        state.compare_shared_parts(rounds, Compared::AfterSection { depth: state.place.depth() })?;
+        state.compare_shared_parts(rounds)?;
         if !state.place.have_old_ranks_agreed(digest) {
             return Err(cannot_move("the result of a step", "it differs between the ranks"));
         }
@@ -170,9 +170,6 @@ impl State {
         if self.gate.was_passed.take() {
             self.close_parts(rounds)?;
         }
-        if self.steps_ended.is_power_of_two() {
-            self.compare_shared_parts(rounds, Compared::All)?;
-        }
         self.parts.check_none_outlives_its_step(self.place.depth()).map(|()| result)
     }
 
@@ -200,7 +197,6 @@ impl State {
         if !self.is_used || occasion == Occasion::Awaited {
             return Ok(());
         }
-        rounds.links.note_choice(self.parts.uncompared_marks()?);
         match (comparison, agent) {
             (Comparison::ByAgents { safe_point }, Some(agent)) => {
                 agent.tell(&ToAgent::Sizing(Sizing::Alike { safe_point, digest: rounds.links.history() }), &[])
@@ -238,7 +234,7 @@ impl State {
 /// Passes a safe point that names the place and every part.
 pub(super) fn pass_with_state(world: &mut World, occasion: Occasion) -> Result<()> {
     if occasion == Occasion::Awaited {
-        world.state.compare_shared_parts(&mut world.rounds, Compared::All)?;
+        world.state.compare_shared_parts(&mut world.rounds)?;
     }
     let parts: Vec<_> = world.state.parts.live().filter(|part| !part.access.is_stale.get()).collect();
     world.commits.needs_old_ranks = world.state.place.is_catching_up();
@@ -279,7 +275,7 @@ pub(crate) fn finish_steps(world: &mut World) -> Result<()> {
     world.rounds.links.check_nothing_has_failed()?;
     arrive_before_checkpoints(world)?;
     world.state.place.check_has_arrived()?;
-    world.state.compare_shared_parts(&mut world.rounds, Compared::All)?;
+    world.state.compare_shared_parts(&mut world.rounds)?;
     world.reduce::<u8>(&mut [], u8::max)
 }
 

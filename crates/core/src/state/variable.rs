@@ -22,12 +22,6 @@ pub enum Kind<T> {
         /// Equal values must have equal digests.
         digest: fn(&T) -> u64,
     },
-    /// The same, for a value whose digest takes far longer than a step. It is checked after steps 1, 2, 4 and so on,
-    /// after the first eight sections beside its declaration, before each commit, and at the end of the job.
-    SharedSparsely {
-        /// Equal values must have equal digests.
-        digest: fn(&T) -> u64,
-    },
     /// Each rank holds a share of a sum. A resize keeps the total, and may give a rank any share of it.
     Sum {
         /// Adds the second to the first.
@@ -42,7 +36,7 @@ pub enum Kind<T> {
 impl<T> Kind<T> {
     fn shared_digest(&self, value: &T) -> Option<u64> {
         match self {
-            Self::Shared { digest } | Self::SharedSparsely { digest } => Some(digest(value)),
+            Self::Shared { digest } => Some(digest(value)),
             Self::Sum { .. } | Self::Own => None,
         }
     }
@@ -161,7 +155,7 @@ impl<T: Serialize + DeserializeOwned + Send + Sync + 'static> Part for Serialise
 
     fn inherit(&mut self, name: &str, world: &mut World) -> Result<()> {
         self.value = match self.kind {
-            Kind::Shared { digest } | Kind::SharedSparsely { digest } => {
+            Kind::Shared { digest } => {
                 agreed(world, &format!("{name:?}"), |old| read(name, old), |value| serialised(&digest(value)))?
             }
             Kind::Sum { add, clear } => {
@@ -182,10 +176,6 @@ impl<T: Serialize + DeserializeOwned + Send + Sync + 'static> Part for Serialise
 
     fn shared_digest(&self) -> Option<u64> {
         self.kind.shared_digest(&self.value)
-    }
-
-    fn is_compared_sparsely(&self) -> bool {
-        matches!(self.kind, Kind::SharedSparsely { .. })
     }
 }
 
@@ -241,7 +231,7 @@ impl<T: Element + Send + Sync> Part for Replicated<T> {
     fn inherit(&mut self, name: &str, world: &mut World) -> Result<()> {
         let values = &mut self.values;
         match self.kind {
-            Kind::Shared { digest } | Kind::SharedSparsely { digest } => {
+            Kind::Shared { digest } => {
                 let read = |old: &mut Saved<'_>| read_whole(name, old, values).map(|()| digest(values));
                 agreed(world, &format!("{name:?}"), read, serialised)?;
                 world.broadcast(0, values)
@@ -262,7 +252,7 @@ impl<T: Element + Send + Sync> Part for Replicated<T> {
 
     fn form(&self) -> u64 {
         let kind = match self.kind {
-            Kind::Shared { .. } | Kind::SharedSparsely { .. } => 0,
+            Kind::Shared { .. } => 0,
             Kind::Sum { .. } => 1,
             Kind::Own => 2,
         };

@@ -181,7 +181,7 @@ fn ranks_that_differ_in_a_shared_value_are_refused_even_if_no_round_follows() {
             world.steps(9, |_, step| x.try_write().map(|mut x| *x = step > 4 + rank))
         },
         |world, rank| {
-            let x = Variable::of_kind(world, "x", 0, Kind::SharedSparsely { digest: |x| *x })?;
+            let x = Variable::of_kind(world, "x", 0, Kind::Shared { digest: |x| *x })?;
             world.steps(7, |_, step| x.try_write().map(|mut x| *x = step / 6 * rank))
         },
         |world, rank| {

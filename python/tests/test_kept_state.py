@@ -1,0 +1,147 @@
+"""What a step does to declared state counts, or the solver is refused at that step."""
+
+import collections
+import functools
+import types
+
+import numpy as np
+import pytest
+
+import hashferry
+from hashferry import UsageError, Variable, run_in_threads
+
+
+class Halving:
+    def turn(self, layers, tags, values):
+        return values / 2
+
+    def idle(self, keys, start, end, values):
+        return values / 2
+
+
+def test_a_pass_of_a_pairing_leaves_a_step_what_it_holds():
+    def solver(world):
+        table, point = hashferry.Keys(world, "keys"), Variable.shared(world, "point", np.zeros(2))
+        heat, pairing = table.column("heat", 1.0), hashferry.KernelPairing(world, name="pairs")
+
+        def build():
+            table.insert_own(np.arange(8))
+            keys = table.keys()
+            pairing.start(keys, np.arange(len(keys)))
+            sources = np.flatnonzero(keys % 2)
+            route, asked = world.open_round(table.hashes(keys[sources] ^ 1), keys[sources] ^ 1)
+            tags = {"source_tags": np.zeros(len(sources), np.uint32), "target_tags": np.ones(len(asked), np.uint32)}
+            pairing.add(world.retain(route, sources, table.find(asked), **tags), 1, keys)
+            pairing.finish(keys, np.arange(len(keys)))
+
+        def descend(_):
+            angles, values = point.value, heat.values
+            while not pairing.forward_some(values, Halving()):
+                pass
+            angles += 1
+            values[:] = pairing.outputs
+
+        world.once(build)
+        world.steps(3, descend)
+        return world.once(lambda: (list(point.value), world.all_reduce(heat.values.sum())))
+
+    assert run_in_threads(2, solver) == [([3, 3], 1)] * 2
+
+
+@pytest.mark.parametrize("make", [float, lambda one: {one}, lambda one: np.full(100_000, one)])
+@pytest.mark.parametrize("step", [2, 6, 20])
+def test_a_shared_variable_may_not_differ_for_even_one_step(make, step):
+    def solver(world):
+        size = Variable.shared(world, "size", make(0.0))
+
+        def advance(number):
+            if isinstance(size.value, np.ndarray):
+                size.value[-1] = world.rank * (number == step)
+            else:
+                size.value = make(float(world.rank * (number == step)))
+
+        world.steps(50, advance)
+
+    with pytest.raises(hashferry.Error, match="size"):
+        run_in_threads(2, solver)
+
+
+class Slotted:
+    __slots__ = ("new", "old")
+
+    def __init__(self, old, new):
+        self.old, self.new = old, new
+
+    def swap(self, *_):
+        self.old, self.new = self.new, self.old
+
+
+def by_cells(old, new):
+    def swap(*_):
+        nonlocal old, new
+        old, new = new, old
+
+    return swap
+
+
+def by_globals(old, new):
+    names = {"old": old, "new": new}
+    exec("def swap():\n global old, new\n old, new = new, old\ndef step(*_):\n swap()", names)
+    return names["step"]
+
+
+def by_a_module(old, new):
+    names = {"state": types.ModuleType("state")}
+    vars(names["state"]).update(old=old, new=new)
+    exec("def step(*_):\n state.old, state.new = state.new, state.old", names)
+    return names["step"]
+
+
+def by_a_dict(old, new):
+    both = {"old": old, "new": new}
+    return lambda *_: both.update(old=both["new"], new=both["old"])
+
+
+SWAPS = {
+    "cells": by_cells,
+    "globals": by_globals,
+    "module": by_a_module,
+    "dict": by_a_dict,
+    "slots": lambda old, new: Slotted(old, new).swap,
+    "attributes": lambda old, new: functools.partial(Slotted.swap, types.SimpleNamespace(old=old, new=new)),
+    "list": lambda old, new: lambda *_, both=[old, new]: both.reverse(),
+    "ring": lambda old, new: lambda *_, ring=collections.deque([old, new, (old, new)]): ring.rotate(),
+    "holders": lambda old, new: by_cells(Slotted(old, 0), {"column": new}),
+}
+
+
+@pytest.mark.parametrize("way", SWAPS)
+@pytest.mark.parametrize("section", ["steps", "once"])
+def test_a_step_may_not_swap_names_for_declared_state(way, section):
+    def solver(world):
+        table = hashferry.Keys(world, "keys")
+        step = SWAPS[way](table.column("old", 1.0), table.column("new", 1.0))
+        world.steps(2, step) if section == "steps" else world.once(step)
+
+    with pytest.raises(UsageError, match="has swapped names"):
+        run_in_threads(1, solver)
+
+
+def test_names_may_be_swapped_between_steps_or_within_one():
+    def solver(world):
+        old, new = (Variable.own(world, name, 1) for name in ("old", "new"))
+        latest, by_name = types.SimpleNamespace(one=old), collections.OrderedDict(old=old, new=new)
+        cached = [types.SimpleNamespace(of=old, number=number) for number in range(2)]
+
+        def double(number):
+            source, target = (new, old) if number % 2 else (old, new)
+            latest.one, target.value = target, 2 * source.value
+            cached.reverse()
+            by_name.move_to_end("old" if number % 2 else "new")
+
+        for _ in range(2):
+            world.steps(3, double)
+            old, new = new, old
+        return world.once(lambda: old.value)
+
+    assert run_in_threads(1, solver) == [64]
