@@ -17,7 +17,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use zerocopy::IntoBytes;
 
 pub use self::errors::PropagationErrors;
-pub use self::kept::{Afresh, POSITION, Position, Run, restore_terms};
+pub use self::kept::{Afresh, Keeping, POSITION, Position, Run, restore_terms};
 pub use self::readings::{Distance, Reading, Readout, Stop};
 
 use self::errors::{Gauge, Ledger};
@@ -123,6 +123,11 @@ impl<A: Algebra> Propagator<A> {
         let request = log::digest(self.request(point, &[]) ^ steps, point);
         self.take_up(world, point, request, self.can_go_on(point, request)?)?;
         self.pass_gates(world, None, point, (0, &[]))?;
+        if self.state.afresh.has_too_many_pairs() {
+            // No estimate can follow such a trend.
+            self.state.afresh.drop_terms();
+            return Ok([f64::INFINITY, 0.0]);
+        }
         let setting = setting(&self.circuit, point, self.fresh_threshold(), 0);
         let (_, mut build) = self.state.afresh.run.take().expect("it has passed the gates");
         let terms = build.settle(setting, &mut self.algebra)?;
@@ -207,30 +212,48 @@ impl<A: Algebra> Propagator<A> {
         read: impl FnOnce(&mut A, OwnTerms<'_>) -> Result<Vec<f64>>,
     ) -> Result<Propagation> {
         let point = &point.into();
-        self.propagate_as(world, self.request(point, stops) ^ self.circuit.digest(), point, stops, read)
-    }
-
-    /// The same, with the digest under which it is remembered.
-    pub(crate) fn propagate_as(
-        &mut self,
-        world: &mut World,
-        digest: u64,
-        point: &Point<'_>,
-        stops: &[usize],
-        read: impl FnOnce(&mut A, OwnTerms<'_>) -> Result<Vec<f64>>,
-    ) -> Result<Propagation> {
+        let digest = self.request(point, stops) ^ self.circuit.digest();
         if let Some(known) = self.recall_propagation(world, point, digest)? {
             self.state.afresh.drop_own_terms();
             self.tell_known_stops(world, &known)?;
             return self.warn_of_propagation(world, &known).map(|()| known);
         }
         let found = self.propagate(world, point, stops, read)?;
+        self.remember(world, digest, &found, Keeping::ForGood).map(|()| found)
+    }
+
+    /// Keeps a result in place of the latest terms.
+    pub(crate) fn remember(
+        &mut self,
+        world: &mut World,
+        digest: u64,
+        found: &Propagation,
+        keeping: Keeping,
+    ) -> Result<()> {
         self.state.afresh.run = None;
         world.release_scratch();
-        engine::all_or_fail(world, "a propagation", |_| self.state.afresh.results.push(digest, &found))?;
-        self.state.afresh.has_new_result = true;
-        engine::cheap_safe_point(world, |save| self.state.save(save))?;
-        Ok(found)
+        engine::all_or_fail(world, "a propagation", |_| self.state.afresh.remember(digest, found, keeping))?;
+        self.state.afresh.has_new_result |= keeping == Keeping::ForGood;
+        engine::cheap_safe_point(world, |save| self.state.save(save))
+    }
+
+    /// Like [`propagate`](Self::propagate), but it goes on from no finished terms, and gives up once it has more pairs than these.
+    pub(crate) fn propagate_within(
+        &mut self,
+        world: &mut World,
+        point: &Point<'_>,
+        most_pairs: Option<u64>,
+    ) -> Result<Option<Propagation>> {
+        self.state.afresh.drop_finished_terms();
+        self.state.afresh.most_pairs = most_pairs;
+        let passed = self.pass_circuit(world, point, &[]).map(|()| !self.state.afresh.has_too_many_pairs());
+        self.state.afresh.most_pairs = None;
+        if passed? {
+            return self.read_terms(world, |_, _| Ok(Vec::new())).map(Some);
+        }
+        self.state.afresh.drop_terms();
+        engine::admission_mut(world).end_unsized_work();
+        Ok(None)
     }
 
     /// Like [`propagate`](Self::propagate), for a request that takes an evaluation too. Commits hold the latest result, so
@@ -262,14 +285,17 @@ impl<A: Algebra> Propagator<A> {
         self.recall_propagation(world, point, self.request(point, stops) ^ self.circuit.digest())
     }
 
-    /// It has errors if they are wanted now. One that was stored without any gets the limits.
+    /// It has errors if they are wanted now. One that was stored without any gets the limits, and its bound for an estimate.
     fn recall_propagation(&self, world: &mut World, point: &Point<'_>, digest: u64) -> Result<Option<Propagation>> {
         let Some(mut found) = self.state.afresh.results.recall(world, digest)? else { return Ok(None) };
         let (gauge, stored) = (Gauge::new(&self.circuit, &self.algebra)?, found.errors.take());
         let gauge = gauge.with_gain(stored.is_none().then(|| self.circuit.gain(point)).transpose()?);
         let errors = || stored.unwrap_or_else(|| gauge.limits(found.value, &found.values));
         let errors = (self.estimator.mode == ErrorMode::On).then(errors);
-        let estimate = found.estimate.filter(|_| errors.is_some() && self.estimator.estimates_propagations);
+        let one_norm = self.circuit.norms()?.one;
+        let by_bound = |errors: &PropagationErrors| Estimate::new(None, errors.value, errors.accuracy, one_norm);
+        let estimated = errors.as_ref().filter(|_| self.estimator.estimates_propagations);
+        let estimate = estimated.map(|errors| found.estimate.unwrap_or_else(|| by_bound(errors)));
         Ok(Some(Propagation { errors, estimate, ..found }))
     }
 
@@ -379,7 +405,7 @@ impl<A: Algebra> Propagator<A> {
         if !std::mem::replace(&mut self.state.afresh.has_shed_code, true) {
             world.budget().shed_finished_code();
         }
-        loop {
+        while !self.state.afresh.has_too_many_pairs() {
             let (position, build) = self.state.afresh.run.as_mut().expect("it was started");
             let stop = position.values.len().checked_sub(earlier_stops).and_then(|number| stops.get(number)).copied();
             let setting = Setting { fades_under, ..setting(circuit, point, threshold, stop.unwrap_or(gates)) };
@@ -415,6 +441,7 @@ impl<A: Algebra> Propagator<A> {
                 return build.settle(setting, &mut self.algebra).map(drop);
             }
         }
+        Ok(())
     }
 }
 

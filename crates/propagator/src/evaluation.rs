@@ -50,16 +50,30 @@ impl<A: Algebra> Propagator<A> {
         }
         self.use_build(world);
         points.iter().take(MOST_POINTS).for_each(|point| world.expect_alike(&log::digest(0, point).to_le_bytes()));
-        if !self.owes_estimate() {
+        // The last commit may hold the terms of an estimate.
+        if !self.owes_estimate() && !self.estimates_points() {
             self.state.afresh.drop_terms();
         }
         self.build_now(world)?;
+        // It keeps the evidence of only one request.
+        let points = if self.estimates_points() && self.serves_requests() { &points[..1] } else { points };
+        points.iter().take(MOST_POINTS).try_for_each(|point| self.estimate_point(world, point))?;
+        self.state.afresh.drop_terms();
         engine::all_or_fail(world, "an evaluation", |world| self.run_built_pass(world, points))?;
-        if self.state.is_serving && self.state.climbing.is_none() {
+        for (number, point) in points.iter().enumerate().take(self.ready().1.results.len()) {
+            let estimate = self.estimate_of(world, (&self.ready().1.results, number), point)?;
+            self.warn_of_estimate(world, estimate)?;
+        }
+        if self.serves_requests() {
             let settings = self.estimator.settings();
             self.ready_mut().2.await_answers(points, settings);
         }
         Ok(())
+    }
+
+    /// The rungs of a ladder are spare work too, but they are the job's own.
+    pub(super) fn serves_requests(&self) -> bool {
+        self.state.is_serving && self.state.climbing.is_none()
     }
 
     fn run_built_pass(&mut self, world: &mut World, points: &[Point<'_>]) -> Result<()> {
@@ -71,7 +85,7 @@ impl<A: Algebra> Propagator<A> {
             return (0..count).try_for_each(|point| {
                 let results = &self.ready().1.results;
                 let (errors, growth) = (results.error_head(world, point)?, results.growth(world, point)?);
-                self.warn_of(world, errors, growth)
+                self.warn_of(world, &points[point], errors, growth)
             });
         }
         if let Some(count) = self.resume_errors(world, points)? {
@@ -88,7 +102,7 @@ impl<A: Algebra> Propagator<A> {
             }
         }
         if measure.is_some_and(|measure| measure.bar.is_some()) && !self.is_at_build(&points[0]) {
-            self.replay_at_build(world, measure)?;
+            self.replay_alone(world, None, measure)?;
             measure = self.next_measure()?;
         } else if self.ready().1.replay.progress().is_some() {
             self.state.progress.seconds = 0.0;
@@ -138,7 +152,9 @@ impl<A: Algebra> Propagator<A> {
             self.state.log.entries.name_point(world, entry, &self.circuit, point)?;
             let errors = self.state.log.entries.error_head(world, entry)?;
             let growth = self.state.log.entries.growth(world, entry)?;
-            self.warn_of(world, errors, growth)?;
+            self.warn_of(world, point, errors, growth)?;
+            let estimate = self.estimate_of(world, (&self.state.log.entries, entry), point)?;
+            self.warn_of_estimate(world, estimate)?;
             found(world, &self.state.log.entries, entry)?;
             points = rest;
         }
@@ -191,14 +207,21 @@ impl<A: Algebra> Propagator<A> {
         Ok(())
     }
 
-    /// Finds the baseline of the losses in a pass of its own, or goes on with that pass if the last commit cut it.
-    fn replay_at_build(&mut self, world: &mut World, measure: Option<Measure>) -> Result<()> {
+    /// A pass that is no evaluation, or the rest of it if the last commit cut it. At the build's own point it finds the baseline of
+    /// the losses. At another it leaves its results.
+    pub(super) fn replay_alone(
+        &mut self,
+        world: &mut World,
+        at: Option<&Point<'_>>,
+        measure: Option<Measure>,
+    ) -> Result<()> {
         let Phase::Ready(plan, pass) = &mut self.state.phase else { unreachable!("it was built") };
-        let (own, is_cut) = (std::slice::from_ref(&self.point), pass.replay.progress().is_some());
-        if !(is_cut && pass.replay.losses.are_measured() && pass.replay.goes_on_at(world, &self.circuit, own)?) {
-            pass.start(&self.circuit, plan, own, measure)?;
+        let points = std::slice::from_ref(at.unwrap_or(&self.point));
+        let is_cut = pass.replay.progress().is_some() && (measure.is_none() || pass.replay.losses.are_measured());
+        if !(is_cut && pass.replay.goes_on_at(world, &self.circuit, points)?) {
+            pass.start(&self.circuit, plan, points, measure)?;
         }
-        self.run_steps(world, None, 0).map(drop)
+        self.run_steps(world, at.map(std::slice::from_ref), usize::from(at.is_some())).map(drop)
     }
 
     /// Takes the pass that is under way to its end, at some points or else at the build's own. Returns its seconds.

@@ -291,13 +291,19 @@ impl<A: Algebra> Propagator<A> {
     fn finish_build(&mut self, world: &mut World) -> Result<()> {
         // Had the plan been restored, this call would have left the terms, and their parts may never be given again.
         let keeps_terms = self.known_summary().is_some() && self.latest_part().is_some();
-        if self.state.progress.build != self.digest() {
-            self.forget_build(world)?;
-        }
         self.tell_of_blind_spots(world)?;
+        let mut witness_image_bytes = 0;
         if self.owes_estimate() {
             self.estimate_build(world)?;
+            witness_image_bytes = self.build_image_bytes;
         }
+        self.forget_other_build(world)?;
+        self.take_steps_of_build(world, keeps_terms)?;
+        self.build_image_bytes = self.build_image_bytes.max(witness_image_bytes);
+        Ok(())
+    }
+
+    fn take_steps_of_build(&mut self, world: &mut World, keeps_terms: bool) -> Result<()> {
         self.clock = Instant::now();
         engine::admission_mut(world).note_build();
         if world.is_resumed() && !self.is_built() {
@@ -408,10 +414,14 @@ impl<A: Algebra> Propagator<A> {
         matches!(self.state.phase, Phase::Ready(..))
     }
 
-    /// Whether the next step of a build is its estimate, whose terms the last commit may hold.
+    /// Whether the next step of a build is its estimate, whose terms or whose witness the last commit may hold.
     fn owes_estimate(&self) -> bool {
         let is_begun = self.state.progress.build == self.digest() && !matches!(self.state.phase, Phase::Unbuilt);
         !is_begun && self.builds_begin_with_estimate()
+    }
+
+    fn forget_other_build(&mut self, world: &mut World) -> Result<()> {
+        if self.state.progress.build == self.digest() { Ok(()) } else { self.forget_build(world) }
     }
 
     fn forget_build(&mut self, world: &mut World) -> Result<()> {

@@ -172,16 +172,56 @@ fn a_far_point_has_no_estimate_until_it_is_built_and_a_coarse_job_has_none_at_al
         let (scratch, far) = (ring(&limits), json!([0.45, 0.3]));
         scratch.vary("job.json", "job.json", json!({"parameters": [0.05, 0.05], "estimate": true}));
         let found = replies(&scratch, "solve job.json -n 2", &[far.clone(), json!({"build": far}), far]);
-        assert!(found[0]["verdict"] == "strayed" && found[0]["value_estimated_error"].is_null(), "{found:?}");
+        // With no cut-off, both builds have the same pairs.
+        let [before, after] = [0, 2].map(|line| json!([found[line]["verdict"], found[line]["value_estimated_error"]]));
+        assert_eq!(before, if limits == json!({}) { json!(["strayed", null]) } else { after });
         assert!(found[2]["verdict"] == "estimated" && found[2]["value_estimated_error"].is_f64(), "{found:?}");
     }
     for fields in kinds() {
         let scratch = ring(&fields);
         scratch.vary("job.json", "job.json", json!({"min_coefficient": 0.5, "evaluate_at": []}));
         let run = scratch.run("solve job.json -n 2 --estimate").expect(0, &["has not converged"]);
-        assert!(run.stdout.contains("(not converged)") && !run.stderr.contains("unknown"), "{}", run.stdout);
+        assert!(run.stdout.contains("(not converged)") && run.stderr.contains("unknown"), "{}", run.stdout);
     }
     ring(&json!({"errors": false})).run("solve job.json -n 1 --estimate").expect(2, &["needs the errors"]);
+}
+
+#[test]
+fn asking_for_an_estimate_removes_no_warning_and_each_answer_without_one_is_warned_of() {
+    let far =
+        json!({"parameters": [0.05, 0.05], "evaluate_at": [[0.45, 0.3]], "min_coefficient": null, "max_weight": 3});
+    let unbounded = json!({"parameters": [0.45, 0.3], "evaluate_at": [], "error_terms": 1});
+    for (fields, doubt) in [(far, "what the build can answer"), (unbounded, "accuracy is unknown")] {
+        let scratch = ring(&fields);
+        let plain = scratch.run("solve job.json -n 2").expect(0, &["warning"]).stderr;
+        let is_told = |text: &&str| plain.contains(text);
+        let told = Vec::from_iter(["accuracy is unknown", "what the build can answer"].into_iter().filter(is_told));
+        // The second launch finds the answers in its folder.
+        for _ in 0..2 {
+            scratch.run("solve job.json -n 2 --estimate --dir state").expect(0, &[&told[..], &[doubt]].concat());
+        }
+    }
+}
+
+/// The stops fall in the propagations at the job's point, beside it and at another, and in both builds and their passes.
+#[test]
+fn estimates_of_slopes_and_of_other_points_keep_their_bits_wherever_the_job_is_killed() {
+    let scratch =
+        ring(&json!({"estimate": true, "parameters": [0.3, 0.2], "evaluate_at": [[0.32, 0.21]], "error_terms": 1}));
+    let whole = scratch.json("solve job.json -n 2");
+    let [own, other] = [0, 1].map(|point| &whole["evaluations"][point]);
+    assert!(own["gradient_estimated_error"][0].as_f64() < own["gradient_error"][0].as_f64(), "{own}");
+    assert!(other["value_estimated_error"].as_f64().is_some_and(|error| Some(error) < other["value_error"].as_f64()));
+    for part in 1..16 {
+        let command = format!("solve job.json -n 2 --commit-every 1 --dir state{part}");
+        let mut run = scratch.start_on_leash(&command);
+        run.hold_after_commit(whole["rounds"].as_u64().unwrap() * part / 16);
+        run.kill_all();
+        assert_eq!(scratch.json(&command)["evaluations"], whole["evaluations"], "after {part} sixteenths");
+    }
+    let lines = [json!([0.32, 0.21]), json!({"build": [0.4, 0.2]}), json!({"build": [0.3, 0.2]}), json!([0.3, 0.2])];
+    let served = replies(&scratch, "solve job.json -n 2", &lines);
+    assert_eq!([&served[3], &served[0]], [own, other]);
 }
 
 #[test]

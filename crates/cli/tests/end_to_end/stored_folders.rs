@@ -1,5 +1,6 @@
 //! State folders that earlier releases made with the bundled solvers. See `tests/folders/README.md`.
 
+mod false_estimates;
 mod hosts;
 mod solvers;
 mod wrong_slopes;

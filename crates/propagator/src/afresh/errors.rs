@@ -206,19 +206,22 @@ impl<A: Algebra> Propagator<A> {
         if found.earlier_rules {
             self.warn_of_earlier_rules(world)?;
         }
-        let errors = found.errors.as_ref();
-        let is_unknown = errors.is_some_and(|errors| errors.accuracy == Accuracy::Unknown);
-        let is_doubted = self.estimator.warns && found.estimate.map_or(is_unknown, |estimate| estimate.error.is_none());
-        if !is_doubted || self.is_built() || std::mem::replace(&mut self.state.afresh.has_warned, true) {
+        if !self.estimator.warns || self.is_built() {
             return Ok(());
         }
-        if found.estimate.is_some() {
-            return engine::notify(world, NOT_CONVERGED);
+        let [of_accuracy, of_estimate] = &mut self.state.afresh.has_warned;
+        let is_unknown = found.errors.as_ref().is_some_and(|errors| errors.accuracy == Accuracy::Unknown);
+        if is_unknown && !std::mem::replace(of_accuracy, true) {
+            let advice = match found.estimate {
+                Some(_) => "any estimate is no bound",
+                None => "--estimate gives a new job a likely error",
+            };
+            let cause = "a propagation has dropped too much or was stored without errors";
+            engine::notify(world, &format!("warning: the accuracy is unknown, since {cause}; {advice}"))?;
         }
-        engine::notify(
-            world,
-            "warning: the accuracy is unknown, since a propagation has dropped too much or was stored without errors; \
-             --estimate gives a new job a likely error",
-        )
+        if found.estimate.is_some_and(|estimate| estimate.error.is_none()) && !std::mem::replace(of_estimate, true) {
+            engine::notify(world, NOT_CONVERGED)?;
+        }
+        Ok(())
     }
 }

@@ -8,7 +8,7 @@ use hashferry_core::{Result, Save, World};
 
 use super::errors::Ledger;
 use super::notes::Notes;
-use super::remembered::{OF_LATEST_REQUEST, OF_OWN_POINTS, Remembered};
+use super::remembered::{OF_LATEST_BUILD, OF_LATEST_POINT, OF_LATEST_REQUEST, OF_OWN_POINTS, Remembered};
 use super::{Propagation, Reading, Readout};
 use crate::Point;
 use crate::build::{Build, Sample};
@@ -81,6 +81,14 @@ pub fn restore_terms(world: &mut World, words: usize) -> Result<Option<Run>> {
     Ok(Build::restore(world, words)?.map(|build| (position, Box::new(build))))
 }
 
+/// How long a result is remembered. A job that serves requests must not gain memory with each.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Keeping {
+    ForGood,
+    UntilNextPoint,
+    UntilNextBuild,
+}
+
 /// The latest propagation, and the results that were remembered.
 pub struct Afresh {
     pub(super) run: Option<Run>,
@@ -89,11 +97,16 @@ pub struct Afresh {
     pub(super) results: Remembered,
     /// See [`Propagator::propagate_for_request`].
     pub(super) of_request: Remembered,
+    /// What estimates rest on, while it serves.
+    of_point: Remembered,
+    of_build: Remembered,
     pub(super) notes: Notes,
     /// Whether a result has been remembered since the last propagation began.
     pub(super) has_new_result: bool,
-    /// Of an unknown accuracy, in this attempt.
-    pub(super) has_warned: bool,
+    /// In this attempt: of an unknown accuracy, and of a missing estimate.
+    pub(super) has_warned: [bool; 2],
+    /// Terms that have had more pairs are taken no further.
+    pub(super) most_pairs: Option<u64>,
     /// That of the process's start and of restoring its state, which no propagation runs.
     pub(super) has_shed_code: bool,
     /// See [`Propagator::expect_parts`].
@@ -114,9 +127,12 @@ impl Afresh {
             has_own_terms: false,
             results,
             of_request: Remembered::restore(world, OF_LATEST_REQUEST, heritage)?,
+            of_point: Remembered::restore(world, OF_LATEST_POINT, heritage)?,
+            of_build: Remembered::restore(world, OF_LATEST_BUILD, heritage)?,
             notes,
             has_new_result: false,
-            has_warned: false,
+            has_warned: [false; 2],
+            most_pairs: None,
             has_shed_code: false,
             whole_gain: 1.0,
             readout: None,
@@ -155,7 +171,22 @@ impl Afresh {
 
     /// The result that was remembered under this digest. All ranks must call it.
     pub fn recall(&self, world: &mut World, digest: u64) -> Result<Option<Propagation>> {
-        self.results.recall(world, digest)
+        let all = [&self.results, &self.of_point, &self.of_build];
+        all.into_iter().find_map(|some| some.recall(world, digest).transpose()).transpose()
+    }
+
+    pub(super) fn remember(&mut self, digest: u64, found: &Propagation, keeping: Keeping) -> Result<()> {
+        let slot = match keeping {
+            Keeping::ForGood => return self.results.push(digest, found),
+            Keeping::UntilNextPoint => &mut self.of_point,
+            Keeping::UntilNextBuild => &mut self.of_build,
+        };
+        slot.clear().and_then(|_| slot.push(digest, found))
+    }
+
+    /// Whether the latest terms have passed their [limit](Self::most_pairs).
+    pub(super) fn has_too_many_pairs(&self) -> bool {
+        self.run.as_ref().zip(self.most_pairs).is_some_and(|((_, build), most)| build.pairs() > most)
     }
 
     pub fn charged_note_bytes(&self) -> u64 {
@@ -167,8 +198,7 @@ impl Afresh {
     }
 
     pub fn save_results<'a>(&'a self, save: &mut Save<'a>) {
-        self.results.save(save);
-        self.of_request.save(save);
+        [&self.results, &self.of_request, &self.of_point, &self.of_build].into_iter().for_each(|some| some.save(save));
         // Even empty notes tell these terms from those of an earlier version.
         if self.has_terms() || !self.notes.is_empty() {
             self.notes.save(save);

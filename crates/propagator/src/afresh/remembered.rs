@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use hashferry_core::{Result, Save, World};
 
 use super::Propagation;
+use crate::Estimate;
 use crate::dealt::Dealt;
 use crate::earlier::{Heritage, restore_dealt};
 
@@ -13,6 +14,8 @@ pub type Regions = [&'static str; 2];
 
 pub const OF_OWN_POINTS: Regions = ["dealt index of propagations", "dealt propagations"];
 pub const OF_LATEST_REQUEST: Regions = ["dealt index of the request", "dealt propagation of the request"];
+pub const OF_LATEST_POINT: Regions = ["dealt index of the point's evidence", "dealt evidence of the point"];
+pub const OF_LATEST_BUILD: Regions = ["dealt index of the build's witness", "dealt witness of the build"];
 
 /// All ranks make the same calls.
 pub struct Remembered {
@@ -61,6 +64,7 @@ impl Remembered {
                 found.earlier_rules,
                 &found.readings,
                 found.capping,
+                None::<Estimate>,
                 found.estimate,
             ))
             .expect("plain numbers serialise"),
@@ -99,6 +103,9 @@ impl Remembered {
     }
 
     pub fn recall(&self, world: &mut World, digest: u64) -> Result<Option<Propagation>> {
+        if self.is_empty() {
+            return Ok(None);
+        }
         let mut entry = self.next.load(Relaxed);
         let mut entries = self.two_from(world, entry)?;
         if entries.first().is_none_or(|next| next[0] != digest) {
@@ -122,6 +129,8 @@ impl Remembered {
             let ((errors, earlier_rules), rest) = postcard::take_from_bytes(rest).unwrap_or(bare);
             let (readings, rest) = postcard::take_from_bytes(rest).unwrap_or_default();
             let (capping, rest) = postcard::take_from_bytes(rest).unwrap_or_default();
+            // The estimates of release 0.3.0 could be far too small.
+            let (_, rest) = postcard::take_from_bytes::<Option<Estimate>>(rest).unwrap_or_default();
             let estimate = postcard::from_bytes(rest).unwrap_or_default();
             Propagation { errors, earlier_rules, readings, capping, estimate, ..found }
         };

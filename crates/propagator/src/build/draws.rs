@@ -6,20 +6,21 @@
 
 use std::sync::{Mutex, MutexGuard};
 
-use hashferry_core::{Reservation, Result, World, engine};
+use hashferry_core::{Reservation, Result, Save, Saved, World, engine};
 use hashferry_packed::bits::set_bits;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::losses::sum_by_lanes;
+use super::repeats::Repeats;
 use super::rotations::Rotations;
-use super::saving::DRAWS;
+use super::saving::{DRAWS, REPEATS};
 use super::terms::Terms;
 use super::{Build, Setting};
 use crate::Algebra;
 use crate::estimate::ProductStates;
 use crate::limits::STAGE_GATES;
-use crate::state::common_value;
+use crate::state::{common_value, old_ranks_have};
 
 /// In cut-offs.
 const SPACING: f64 = 8.0;
@@ -59,9 +60,22 @@ pub struct Sample {
     keys: Vec<u64>,
     /// The least priority among those, once there are so many.
     bar: f64,
+    /// It has a region of its own.
+    #[serde(skip)]
+    pub repeats: Repeats,
 }
 
 impl Sample {
+    /// There is none if it lacks its repeats, as those of release 0.3.0 do. It would then vouch for what it has not seen.
+    pub fn read(saved: &mut Saved<'_>) -> Result<Option<Self>> {
+        let both = saved.optional_value::<Self>(DRAWS)?.zip(saved.optional_value(REPEATS)?);
+        Ok(both.map(|(sample, repeats)| Self { repeats, ..sample }))
+    }
+
+    pub fn save(&self, save: &mut Save<'_>) {
+        save.value(DRAWS, self).value(REPEATS, &self.repeats);
+    }
+
     pub fn audited(&self) -> impl Iterator<Item = (Draw, &[u64])> {
         self.highest.iter().copied().zip(self.keys.chunks((self.keys.len() / self.highest.len().max(1)).max(1)))
     }
@@ -126,6 +140,7 @@ pub struct Drawing {
 
 impl Draws {
     pub fn new(world: &World, words: usize, sample: Sample) -> Result<Box<Self>> {
+        let sample_bytes = (AUDITED + 1) * (size_of::<Draw>() + 8 * words) + Repeats::BYTES;
         Ok(Box::new(Self(Mutex::new(Drawing {
             before_blocks: Sample::default(),
             sample,
@@ -137,9 +152,7 @@ impl Draws {
             key: vec![0; words],
             partner: vec![0; words],
             shift: vec![0; words],
-            _samples_and_code: world
-                .budget()
-                .reserve(CODE_BYTES + (4 * (AUDITED + 1) * (size_of::<Draw>() + 8 * words)) as u64)?,
+            _samples_and_code: world.budget().reserve(CODE_BYTES + 4 * sample_bytes as u64)?,
         }))))
     }
 
@@ -250,6 +263,7 @@ impl Drawing {
         sample.room += weight - lost.abs();
         self.partner.copy_from_slice(key);
         shift.add_to(&mut self.partner);
+        sample.repeats.add(&self.partner, weight);
         let (seen, priority) = (self.states.expectation(&self.partner, first + gate), weight / sample.uniform());
         if seen == 0.0 && priority <= sample.bar {
             return Ok(());
@@ -279,7 +293,10 @@ impl Build {
     /// After a resize to more ranks, the first ones have the old ranks' samples. All ranks must call it.
     pub(super) fn inherit_draws(&mut self, world: &mut World) -> Result<()> {
         let Some(Sample { product_value, .. }) = common_value(world, DRAWS)? else { return Ok(()) };
-        let own = engine::commits_mut(world).own_old_rank()?.optional_value(DRAWS)?;
+        if old_ranks_have(world, [REPEATS])? == [false] {
+            return Ok(());
+        }
+        let own = Sample::read(&mut engine::commits_mut(world).own_old_rank()?)?;
         let sample = own.unwrap_or(Sample { random: world.rank().into(), product_value, ..Sample::default() });
         Draws::new(world, self.terms.words, sample).map(|draws| self.scratch.lens.draws = Some(draws))
     }

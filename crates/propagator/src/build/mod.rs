@@ -49,6 +49,7 @@ mod mapper;
 mod notice;
 mod overflow;
 mod reach;
+mod repeats;
 mod report;
 mod resizing;
 mod rotations;

@@ -3,7 +3,7 @@
 use hashferry_core::{Result, Save, World};
 
 use super::Build;
-use super::draws::Draws;
+use super::draws::{Draws, Sample};
 use super::losses::Losses;
 use super::mail::Mail;
 use super::terms::Terms;
@@ -17,6 +17,7 @@ pub const BACKOFF: &str = "stages without a filter";
 pub const CAP: &str = "cap on terms";
 pub const HOMES_SIZE: &str = "ranks that the homes are for";
 pub const DRAWS: &str = "draws";
+pub const REPEATS: &str = "repeats among the draws";
 
 impl Build {
     /// A commit has this region if it was cut in a build.
@@ -40,7 +41,7 @@ impl Build {
             counts_leaks,
             ..Self::new(world, position, terms, mail, record)?
         };
-        let sample = world.saved().optional_value(DRAWS)?;
+        let sample = Sample::read(&mut world.saved())?;
         build.scratch.lens.draws = sample.map(|sample| Draws::new(world, words, sample)).transpose()?;
         Ok(Some(build))
     }
@@ -52,7 +53,7 @@ impl Build {
             save.value(LEAKS, &self.losses.leaks);
         }
         if let Some(drawing) = self.drawing() {
-            save.value(DRAWS, &drawing.sample);
+            drawing.sample.save(save);
         }
         if let Some(cap) = &self.cap {
             save.value(CAP, cap);

@@ -8,6 +8,7 @@
 //!
 //! Whatever those are, a point has strayed if its build has gone `stale`.
 
+mod doubts;
 mod findings;
 mod pass;
 mod rows;
@@ -18,11 +19,12 @@ mod verdict;
 use std::sync::Arc;
 
 pub use hashferry_circuit::{Norms, finite};
-use hashferry_core::{Result, World, engine};
+use hashferry_core::{Result, World};
 use hashferry_probe::Directions;
 pub use hashferry_probe::{Bounds, MOST_LEFT_OUT, per_parameter};
 use serde::{Deserialize, Serialize};
 
+pub use self::doubts::{Doubt, NOT_CONVERGED};
 pub use self::findings::Findings;
 pub use self::pass::Estimating;
 pub use self::rows::ErrorRows;
@@ -32,8 +34,6 @@ use super::{Algebra, Propagator};
 
 /// A build or a propagation that keeps less of the squared norm has an unknown accuracy.
 pub const LEAST_KEPT: f64 = 0.75;
-
-pub const NOT_CONVERGED: &str = "warning: the value has not converged, so its error has no estimate; truncate less";
 
 /// How far an [`Evaluation`](super::Evaluation) may be from that of the untruncated circuit. All numbers are finite.
 #[derive(Clone, Debug, PartialEq)]
@@ -68,7 +68,7 @@ pub enum Accuracy {
     /// In a [bounded](Algebra::is_bounded) algebra the value's is a bound. The others are cautious estimates.
     Estimated,
     /// The point has left what the build can answer, by its [growth](super::Evaluation::growth) or by its errors. Those still
-    /// hold. Build again there, or more finely if it is the build's own point.
+    /// hold. Build again there. If it is the build's own point, build more finely, or a little beside it for slopes.
     Strayed,
     /// Some are at or near the limits, which hold for any answer. The value may still have a narrow bound.
     Unknown,
@@ -124,8 +124,8 @@ pub struct Estimator {
     pub tolerance: Option<f64>,
     /// That of the build with this digest.
     sight: Option<(u64, Sight)>,
-    /// The last builds that were warned of: for an unknown accuracy, for a point that strayed by its errors, and by its growth.
-    told: [Option<u64>; 3],
+    /// The last build that was warned of, for each [`Doubt`].
+    told: [Option<u64>; Doubt::KINDS],
 }
 
 impl Estimator {
@@ -150,7 +150,7 @@ impl Estimator {
             estimates_builds: false,
             tolerance: None,
             sight: None,
-            told: [None; 3],
+            told: [None; Doubt::KINDS],
         }
     }
 
@@ -192,39 +192,5 @@ impl<A: Algebra> Propagator<A> {
             (estimator.bounds, estimator.directions) = (Some(bounds), None);
         }
         Ok(())
-    }
-
-    pub(super) fn warn_of(&mut self, world: &mut World, errors: Option<Errors>, growth: Option<f64>) -> Result<()> {
-        let Some(Errors { accuracy, kept, .. }) = errors.filter(|_| self.estimator.warns) else { return Ok(()) };
-        if matches!(accuracy, Accuracy::Exact | Accuracy::Estimated) {
-            return Ok(());
-        }
-        // A build may be doubted at its own point, and that must not hide that it has gone stale.
-        let (build, kind) =
-            (self.digest(), if is_stale(growth) { 2 } else { usize::from(accuracy == Accuracy::Strayed) });
-        if self.estimator.told[kind].replace(build) == Some(build) {
-            return Ok(());
-        }
-        let estimate = if is_stale(growth) { None } else { self.estimate_of_build(world)? };
-        if estimate.is_some_and(|estimate| estimate.error.is_some()) {
-            return Ok(());
-        }
-        engine::notify(world, &match kept {
-            _ if estimate.is_some() => NOT_CONVERGED.to_owned(),
-            _ if is_stale(growth) => format!(
-                "warning: a point has left what the build can answer, since its growth is over {MOST_GROWTH}; build there"
-            ),
-            _ if accuracy == Accuracy::Strayed => {
-                "warning: a point has left what the build can answer; read its errors, and build there or more finely"
-                    .to_owned()
-            }
-            Some(kept) if kept < LEAST_KEPT => format!(
-                "warning: the accuracy is unknown, since the build has kept {}% of the observable's squared norm; \
-                 truncate less",
-                (100.0 * kept) as u32
-            ),
-            _ => "warning: an evaluation's accuracy is unknown; --estimate gives a new job a likely error, and a larger \
-                  error_terms may find a bound for new points".into(),
-        })
     }
 }

@@ -6,7 +6,7 @@ use hashferry_core::{Result, Save, World, engine};
 use hashferry_probe::{Allowance, Course, Directions, Probe, Sighting};
 use serde::{Deserialize, Serialize};
 
-use super::verdict::{Evidence, Verdict};
+use super::verdict::{Evidence, TermDoubts, Verdict};
 use super::{ErrorMode, ErrorRows, LEAST_KEPT};
 use crate::dealt::most_bytes;
 use crate::limits::WHOLE_PARAMETERS;
@@ -148,9 +148,11 @@ impl<A: Algebra> Propagator<A> {
             (self.estimating().position.done, self.clock) = (number, Instant::now());
             self.show_errors(world, number, count);
             let sighting = allowance.map_or(Ok(None), |allowance| self.probe(world, point, allowance))?;
-            let has_void_term =
-                self.circuit.term_values() > 0 && self.judge_terms(world, (number, point), allowance)?;
-            self.judge(world, (number, point), sighting.as_ref(), has_void_term)?;
+            let of_terms = match self.circuit.term_values() {
+                0 => TermDoubts::default(),
+                _ => self.judge_terms(world, (number, point), allowance)?,
+            };
+            self.judge(world, (number, point), sighting.as_ref(), of_terms)?;
         }
         self.state.estimating = None;
         Ok(())
@@ -186,7 +188,7 @@ impl<A: Algebra> Propagator<A> {
         world: &mut World,
         (number, point): (usize, &Point<'_>),
         seen: Option<&Sighting>,
-        has_void_term: bool,
+        of_terms: TermDoubts,
     ) -> Result<()> {
         let (is_at_build, has_moved) = (self.is_at_build(point), self.has_moved_to(point)?);
         let Phase::Ready(plan, pass) = &mut self.state.phase else { unreachable!("it was built") };
@@ -197,7 +199,7 @@ impl<A: Algebra> Propagator<A> {
             bounds: self.estimator.bounds(),
             findings: self.state.findings,
             is_at_build,
-            has_void_term,
+            of_terms,
             has_moved,
             min_coefficient: self.threshold.least(),
             largest_worth: if self.algebra.is_bounded() { 1.0 } else { largest_worth.max(1.0) },
@@ -212,6 +214,6 @@ impl<A: Algebra> Propagator<A> {
         errors.accuracy = errors.accuracy.unless_stale(growth);
         errors.seconds = std::mem::take(&mut self.state.progress.seconds) + self.clock.elapsed().as_secs_f64();
         pass.results.errors.set_head(number, &errors);
-        self.warn_of(world, Some(errors), growth)
+        self.warn_of(world, point, Some(errors), growth)
     }
 }

@@ -145,13 +145,13 @@ impl Evaluations {
     }
 
     /// On every rank.
-    pub(super) fn value(&self, world: &mut World, point: usize) -> Result<f64> {
+    pub(crate) fn value(&self, world: &mut World, point: usize) -> Result<f64> {
         let index = self.row(point)?.start + VALUE;
         Ok(self.rows.read(world, index..index + 1)?[0])
     }
 
     /// Some of a point's derivatives, on every rank.
-    pub(super) fn slopes(&self, world: &mut World, point: usize, parameters: &Range<u64>) -> Result<Vec<f64>> {
+    pub(crate) fn slopes(&self, world: &mut World, point: usize, parameters: &Range<u64>) -> Result<Vec<f64>> {
         let first = self.row(point)?.start + GRADIENT;
         self.rows.read(world, first + parameters.start..first + parameters.end)
     }

@@ -5,6 +5,7 @@
 use hashferry_core::{Result, World};
 use hashferry_probe::{Allowance, Course, TermProbe};
 
+use super::verdict::{LARGE_GAP, TermDoubts};
 use super::{Norms, finite};
 use crate::{Algebra, Phase, Point, Propagator};
 
@@ -14,13 +15,13 @@ const TOGETHER: usize = 512;
 const ONE_TERM: Norms = Norms { one: 1.0, two: 1.0, largest: 1.0, constant: 0.0 };
 
 impl<A: Algebra> Propagator<A> {
-    /// Writes them for one of a pass's points, and returns whether any is at its limit. All ranks must call it.
+    /// Writes them for one of a pass's points, and returns what they show. All ranks must call it.
     pub(super) fn judge_terms(
         &mut self,
         world: &mut World,
         (number, point): (usize, &Point<'_>),
         allowance: Option<Allowance>,
-    ) -> Result<bool> {
+    ) -> Result<TermDoubts> {
         let Phase::Ready(plan, pass) = &mut self.state.phase else { unreachable!("it was built") };
         let (circuit, bounds, results) = (&self.circuit, self.estimator.bounds(), &mut pass.results);
         let (gain, rounding) = (circuit.gain(point)?, ONE_TERM.rounding(circuit.turning(point)?, 0.0));
@@ -33,7 +34,7 @@ impl<A: Algebra> Propagator<A> {
         let mut probe = allowance.map_or(Ok(None), |allowance| TermProbe::new(world, course, allowance))?;
 
         // For each term: its probe's value, and what that may be off by.
-        let (mut seen, mut places, mut is_void) = (Vec::<[f64; 2]>::new(), results.terms(), false);
+        let (mut seen, mut places, mut doubts) = (Vec::<[f64; 2]>::new(), results.terms(), TermDoubts::default());
         circuit.each_term_value(&mut |key, sign| {
             let is_own = (places.start + seen.len() as u64) % u64::from(world.size()) == u64::from(world.rank());
             seen.push(match &mut probe {
@@ -54,13 +55,14 @@ impl<A: Algebra> Propagator<A> {
             for (value, [probed, doubt]) in errors.iter_mut().zip(seen.drain(..)) {
                 let error = if is_exact { gain * worth * rounding } else { (*value - probed).abs() + gain * doubt };
                 let error = if value.is_finite() { finite(error) } else { f64::MAX };
-                is_void |= error >= bounds.limits(1.0).of_term(*value);
+                doubts.is_any_void |= error >= bounds.limits(1.0).of_term(*value);
+                doubts.is_any_off |= !is_exact && (*value - probed).abs() > worth * LARGE_GAP + gain * doubt;
                 *value = error.min(bounds.limits(gain).of_term(*value));
             }
             results.errors.set_slopes(number, some.start, &errors);
             places.start = some.end;
             Ok(())
         })?;
-        Ok(is_void)
+        Ok(doubts)
     }
 }

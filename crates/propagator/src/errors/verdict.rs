@@ -21,7 +21,10 @@ const CLEAR_GAP: f64 = 0.25;
 const VAGUE: f64 = 0.1;
 
 /// A real gap of this share is news, however coarse the build is.
-const LARGE_GAP: f64 = 0.02;
+pub const LARGE_GAP: f64 = 0.02;
+
+/// A smaller one never is.
+const LEAST_GAP: f64 = 1e-6;
 
 const UNKNOWN: (f64, Accuracy) = (f64::MAX, Accuracy::Unknown);
 
@@ -32,18 +35,26 @@ pub enum Evidence<'a> {
     Nothing,
 }
 
+/// What the errors of the terms' values show.
+#[derive(Clone, Copy, Default)]
+pub struct TermDoubts {
+    /// An error says nothing.
+    pub is_any_void: bool,
+    /// A value is surely far off, as where the terms of a conserved sum cancel.
+    pub is_any_off: bool,
+}
+
 pub struct Verdict<'a> {
     pub circuit: &'a Circuit,
     pub point: &'a Point<'a>,
     pub bounds: &'a Bounds,
     pub findings: Findings,
     pub is_at_build: bool,
-    /// Whether the point may need other pairs than the build's. More noise only shrinks terms, so it needs none.
+    /// Whether an angle has moved or a rate has fallen, so that terms may have grown.
     pub has_moved: bool,
     pub min_coefficient: f64,
     pub largest_worth: f64,
-    /// The error of some term's value says nothing.
-    pub has_void_term: bool,
+    pub of_terms: TermDoubts,
     pub evidence: Evidence<'a>,
 }
 
@@ -83,7 +94,7 @@ impl Verdict<'_> {
             (found, None) => found,
         };
         let is_swamped = gain > 1.0 && error >= self.bounds.limits(1.0).of_value(value);
-        let is_void = !pass.is_finite(world, number)? || is_swamped || self.has_void_term;
+        let is_void = !pass.is_finite(world, number)? || is_swamped || self.of_terms.is_any_void;
         let error = if value.is_finite() { error.min(limits.of_value(value)) } else { f64::MAX };
         Ok(Errors::of_value(error, self.findings.kept, accuracy.settled(self.findings.kept, is_void)))
     }
@@ -101,7 +112,7 @@ impl Verdict<'_> {
         let [unit, most] = [norms.largest, norms.one].map(|norm| self.largest_worth * norm);
         let (value_doubt, [expected, expected_of_slope]) = (unit * seen.left_out + rounding, self.expected_gaps());
         let gap = (value - norms.constant * seen.constant_worth - norms.largest * seen.value).abs();
-        let mut is_off = gap > expected + CLEAR_GAP * value_doubt;
+        let mut is_off = self.of_terms.is_any_off || gap > expected + CLEAR_GAP * value_doubt;
         let mut has_unknown_slope = false;
 
         let all_directions = losses.tangents.iter().map(|size| size * size).sum::<f64>().sqrt();
@@ -129,9 +140,10 @@ impl Verdict<'_> {
     fn expected_gaps(&self) -> [f64; 2] {
         let norms = self.bounds.norms;
         let dropped = norms.two * (1.0 - self.findings.kept.unwrap_or(1.0)).sqrt();
-        let least = if self.has_moved { 1e-6 } else { LARGE_GAP };
-        let of_value = norms.one * (dropped.max(10.0 * self.min_coefficient) / norms.one).clamp(least, LARGE_GAP);
-        let of_slope = of_value.max(norms.largest * (self.min_coefficient / norms.largest).sqrt());
+        let usual = norms.one * (dropped.max(10.0 * self.min_coefficient) / norms.one).clamp(LEAST_GAP, LARGE_GAP);
+        // At the build's own angles the value has the pairs that it needs, but a slope lacks those of terms that cancel.
+        let of_value = if self.has_moved { usual } else { norms.one * LARGE_GAP };
+        let of_slope = usual.max(norms.largest * (self.min_coefficient / norms.largest).sqrt());
         [of_value, of_slope].map(|gap| self.largest_worth * gap)
     }
 

@@ -12,13 +12,20 @@ const MOST_TERMS: usize = 256;
 /// So many standard errors of the sum are put down to chance.
 const CHANCE: f64 = 2.0;
 
-/// The size of the error that they show, in the circuit's unit. Each rank takes its own. All ranks must call it.
+/// The size of the error that they show.
+#[derive(Clone, Copy)]
+pub struct Audit {
+    pub whole: f64,
+    pub beyond_chance: f64,
+}
+
+/// Each rank takes its own strings. All ranks must call it.
 pub fn run(
     world: &mut World,
     (circuit, point): (&Circuit, &Point<'_>),
     sample: &Sample,
     algebra: &mut dyn Algebra,
-) -> Result<f64> {
+) -> Result<Audit> {
     let mut priorities = [highest(sample.audited().map(|(draw, _)| draw.priority))];
     world.all_reduce(&mut priorities, |a, b| highest(a.into_iter().chain(b)))?;
     // Each draw above the first that is left out stands for that much, or for itself.
@@ -33,7 +40,8 @@ pub fn run(
         Ok(sums)
     })?;
     world.all_reduce(&mut sums, |a, b| a + b)?;
-    Ok((sums[0].abs() - CHANCE * sums[1].sqrt()).max(0.0))
+    let [whole, chance] = [sums[0].abs(), CHANCE * sums[1].sqrt()].map(|size| circuit.unit() * size);
+    Ok(Audit { whole, beyond_chance: (whole - chance).max(0.0) })
 }
 
 /// Falling, and filled up with zeros.

@@ -7,17 +7,20 @@
 //! | *leak* and *noise* | a sample's sum in a `product` state, and the root of its squares | `build::draws` |
 //! | *audit* | the sum of the largest draws, each propagated by itself | `audit` |
 //! | *trend* | the distance to the values of two `coarser` runs | `coarser` |
+//! | *missing* | the norm of what was dropped, where contributions to one key add up first | `build::repeats` |
 //!
-//! All come from a propagation afresh. A build has the estimate of one at its own point, which is made first.
+//! All come from a propagation afresh. An evaluation has one at its point (`of_build`), and its slopes have a `witness`.
 
 mod audit;
 mod coarser;
 mod of_build;
 mod product;
+mod witness;
 
 use hashferry_core::{Result, World};
 use serde::{Deserialize, Serialize};
 
+use self::audit::Audit;
 pub use self::coarser::Coarser;
 pub use self::product::ProductStates;
 use crate::{Accuracy, Algebra, ErrorMode, PropagationErrors, Propagator};
@@ -25,14 +28,14 @@ use crate::{Accuracy, Algebra, ErrorMode, PropagationErrors, Propagator};
 /// The parts' sum is multiplied by this. A factor of 1.2 covered 99% of the circuits that the weights were chosen on.
 const SAFETY: f64 = 3.0;
 const TREND_WEIGHT: f64 = 1.0 / 4.0;
-const DROPPED_WEIGHT: f64 = 1.0 / 30.0;
+const MISSING_WEIGHT: f64 = 1.0 / 30.0;
 
 /// In an echo the value is far from the product state's, and the sample sees next to nothing of the trend. The trend is then
 /// all there is to go by, and weighs up to so much more. A sample explains a trend of so many times its size.
 const ECHO_WEIGHT: f64 = 2.0;
 const EXPLAINING: f64 = 10.0;
 
-/// Under this share of the squared norm, estimates have missed on wide lattices.
+/// Estimates have missed where less of the squared norm was kept, or where more than the rest was missing.
 const LEAST_KEPT: f64 = 0.9;
 
 /// An error of a larger share of the observable's 1-norm is not worth printing.
@@ -45,9 +48,9 @@ pub enum Verdict {
     Exact,
     /// The estimate is likely to exceed the true error.
     Estimated,
-    /// The point is too far from its build for that one's estimate. Build there.
+    /// The point is too far from its build for an estimate. Build there.
     Strayed,
-    /// Too much was dropped for an estimate.
+    /// Too much was dropped for an estimate, or the answer was stored without what one rests on.
     NotConverged,
 }
 
@@ -74,7 +77,7 @@ pub struct Estimate {
 
 impl Estimate {
     /// A narrow bound serves where there is no `guess`.
-    fn new(guess: Option<f64>, bound: f64, accuracy: Accuracy, one_norm: f64) -> Self {
+    pub(crate) fn new(guess: Option<f64>, bound: f64, accuracy: Accuracy, one_norm: f64) -> Self {
         match guess.map_or(bound, |guess| guess.min(bound)) {
             _ if accuracy == Accuracy::Exact => Self { verdict: Verdict::Exact, error: Some(bound) },
             error if error <= MOST_SHARE * one_norm => Self { verdict: Verdict::Estimated, error: Some(error) },
@@ -124,16 +127,23 @@ impl<A: Algebra> Propagator<A> {
         let (gain, rounding) = (self.circuit.gain(point)?, norms.rounding(3.0 * self.circuit.turning(point)?, value));
         let (sampled, trend) = (gain * unit * (sums[0].abs() + sums[1].sqrt()), coarser.trend(value, dropped));
         let surprise = ((value - sample.product_value.unwrap_or(value)).abs() / norms.one).min(1.0);
-        let guess = |audit: f64| {
-            let seen = sampled + gain * audit;
+        let missing = dropped.hypot(unit * sample.repeats.clone().norm(world)?);
+        if (missing / norms.two).powi(2) > 1.0 - LEAST_KEPT {
+            return Ok(judge(None));
+        }
+        // The whole operator keeps its norm, so the kept terms are off by as much as makes room for the missing ones.
+        let unseen = gain * missing * (MISSING_WEIGHT + missing / norms.two / 2.0);
+        let guess = |audit: Audit| {
+            let seen = sampled + gain * audit.beyond_chance;
             let unexplained = if trend > 0.0 { trend / (trend + EXPLAINING * seen) } else { 0.0 };
             let trend_weight = TREND_WEIGHT + ECHO_WEIGHT * surprise * unexplained;
-            SAFETY * (seen + trend_weight * trend + DROPPED_WEIGHT * gain * dropped) + rounding
+            // Only what exceeds all that is missing must be chance.
+            SAFETY * (seen + trend_weight * trend + unseen) + gain * audit.whole.min(missing) + rounding
         };
         // With this much, no audit could bring it under the bound or the limit.
         if judge(Some(SAFETY * (sampled + TREND_WEIGHT * trend))) == judge(None) {
             return Ok(judge(None));
         }
-        Ok(judge(Some(guess(unit * audit::run(world, (&self.circuit, point), &sample, &mut self.algebra)?))))
+        Ok(judge(Some(guess(audit::run(world, (&self.circuit, point), &sample, &mut self.algebra)?))))
     }
 }

@@ -1,21 +1,23 @@
-//! The estimates of evaluations. They follow from that of the build's own point, and from their growth.
+//! The estimates of evaluations. Each rests on a propagation afresh at its own point, since pruning has removed the terms that
+//! would show what a replay lacks there.
 
 use hashferry_core::{Result, World};
 
 use super::{Estimate, Verdict};
-use crate::{Accuracy, Algebra, ErrorMode, Evaluations, Point, Propagator, is_stale};
+use crate::afresh::Keeping;
+use crate::errors::Doubt;
+use crate::{Accuracy, Algebra, ErrorMode, Evaluations, Point, Propagation, Propagator, is_stale, log};
 
-/// About how many times the value's error a slope's is, given the sum of its gates' scales. Many gates' errors mostly cancel.
-/// Near a minimum the value's error is of second order and a slope's of first, which takes the other part.
-fn slope_factor(scales: f64) -> f64 {
-    scales / 4.0 + 3.0 * scales.min(1.0)
-}
+/// A propagation for an estimate is given up once it has so many times the pairs that the job has at its own point, and these
+/// many at least. A point that is far from small angles could otherwise take any time and memory.
+const DEAREST: u64 = 4;
+const CHEAP_PAIRS: u64 = 1 << 20;
 
 impl<A: Algebra> Propagator<A> {
-    /// Has each later build begin with a propagation afresh at its point, from which its evaluations get their
-    /// [estimates](Self::estimate_of). All ranks must do the same.
+    /// Gives the evaluations of later builds their [estimates](Self::estimate_of). All ranks must do the same.
     ///
-    /// It is off by default, since it takes about as long as the build: see `journal/an-error-that-can-be-printed.md`.
+    /// It is off by default, since it takes a second build, and a propagation afresh for each point that has errors: see
+    /// `journal/estimates-from-their-own-evidence.md`.
     pub fn estimate_builds(&mut self, are_estimated: bool) {
         self.estimator.estimates_builds = are_estimated;
     }
@@ -25,31 +27,87 @@ impl<A: Algebra> Propagator<A> {
         self.estimator.estimates_builds && self.estimator.mode != ErrorMode::Off && truncates
     }
 
-    /// Makes the estimate at the build's point, unless a commit has it. All ranks must call it.
+    /// Whether the next evaluations take a propagation each.
+    pub(crate) fn estimates_points(&self) -> bool {
+        self.builds_begin_with_estimate() && self.estimator.mode == ErrorMode::On
+    }
+
+    /// Makes what the estimates at the build's own point rest on, unless a commit has it. All ranks must call it.
     pub(crate) fn estimate_build(&mut self, world: &mut World) -> Result<()> {
-        let (name, point, threshold) = (self.digest(), self.point.clone(), self.threshold);
+        let own = self.propagate_before_build(world, &self.point.clone(), None)?;
+        // A build that was once made without a witness must stay the latest, to be held against its stored counts.
+        if error_of(&own).is_some() && self.circuit.parameters() > 0 && self.known_summary().is_none() {
+            self.call_witness(world, most_pairs(own.pairs))?;
+        }
+        Ok(())
+    }
+
+    /// No earlier build takes memory beside it.
+    pub(super) fn propagate_before_build(
+        &mut self,
+        world: &mut World,
+        point: &Point<'_>,
+        most_pairs: Option<u64>,
+    ) -> Result<Propagation> {
+        if let Some(known) = self.evidence_at(world, point)? {
+            self.state.afresh.drop_own_terms();
+            return Ok(known);
+        }
+        self.forget_other_build(world)?;
+        self.gather_evidence(world, point, most_pairs, Keeping::ForGood)
+    }
+
+    /// Makes what the estimate of an evaluation at this point rests on, unless that is known or is not wanted. An evaluation does
+    /// so by itself, but a [trial](World::begin_trial) must count it too. It follows the build. All ranks must call it.
+    pub fn estimate_point(&mut self, world: &mut World, point: &Point<'_>) -> Result<()> {
+        if !self.estimates_points() || self.state.findings.is_exact || self.evidence_at(world, point)?.is_some() {
+            return Ok(());
+        }
+        // Where the build's own point has too little for an estimate, no replay is likely to have more.
+        if self.evidence_at(world, &self.point)?.is_some_and(|own| error_of(&own).is_none()) {
+            return Ok(());
+        }
+        let most_pairs = most_pairs(self.known_summary().map_or(0, |summary| summary.pairs));
+        let keeping = if self.serves_requests() { Keeping::UntilNextPoint } else { Keeping::ForGood };
+        self.gather_evidence(world, point, Some(most_pairs), keeping).map(drop)
+    }
+
+    /// One that has been given up is remembered with no estimate.
+    fn gather_evidence(
+        &mut self,
+        world: &mut World,
+        point: &Point<'_>,
+        most_pairs: Option<u64>,
+        keeping: Keeping,
+    ) -> Result<Propagation> {
+        let (name, threshold) = (self.name_of_evidence(point), self.threshold);
         let (estimator, largest_block) = (&mut self.estimator, self.state.progress.largest_block);
         let settings = (estimator.mode, estimator.estimates_propagations, estimator.warns);
         (estimator.mode, estimator.estimates_propagations, estimator.warns) = (ErrorMode::On, true, false);
         let readout = self.state.afresh.readout.take();
         threshold.finer_for_slopes().into_iter().for_each(|finer| self.threshold.set_cut_off(finer));
-        let found = self.propagate_as(world, name, &point, &[], |_, _| Ok(Vec::new()));
+        let found = self.propagate_within(world, point, most_pairs);
         (self.threshold, self.state.afresh.readout, self.state.progress.largest_block) =
             (threshold, readout, largest_block);
         (self.estimator.mode, self.estimator.estimates_propagations, self.estimator.warns) = settings;
-        found.map(drop)
+        let found = found?.unwrap_or_default();
+        self.remember(world, name, &found, keeping).map(|()| found)
     }
 
-    /// That of the build's own point, if the build began with one. All ranks must call it.
-    pub(crate) fn estimate_of_build(&self, world: &mut World) -> Result<Option<Estimate>> {
-        if !self.builds_begin_with_estimate() {
-            return Ok(None);
-        }
-        Ok(self.state.afresh.recall(world, self.digest())?.and_then(|found| found.estimate))
+    /// Release 0.3.0 stored its evidence, which showed too little, under the build's own digest.
+    fn name_of_evidence(&self, point: &Point<'_>) -> u64 {
+        log::digest(!self.digest(), point)
+    }
+
+    /// The propagation afresh for the latest build's estimates at a point. All ranks must call it.
+    pub(super) fn evidence_at(&self, world: &mut World, point: &Point<'_>) -> Result<Option<Propagation>> {
+        self.state.afresh.recall(world, self.name_of_evidence(point))
     }
 
     /// The estimate of one of the latest build's evaluations, which is at this point. There is none unless
     /// [builds have them](Self::estimate_builds), and the evaluation has errors. All ranks must call it.
+    ///
+    /// It is the distance to the value afresh at that point, plus the estimate of that value. Without one it is the bound.
     pub fn estimate_of(
         &self,
         world: &mut World,
@@ -58,36 +116,37 @@ impl<A: Algebra> Propagator<A> {
     ) -> Result<Option<Estimate>> {
         let errors = if self.estimator.estimates_builds { all.error_head(world, number)? } else { None };
         let Some(errors) = errors else { return Ok(None) };
-        let (one_norm, growth) = (self.circuit.norms()?.one, all.growth(world, number)?);
+        let one_norm = self.circuit.norms()?.one;
         let judge = |guess| Estimate::new(guess, errors.value, errors.accuracy, one_norm);
         if errors.accuracy == Accuracy::Exact {
             return Ok(Some(judge(None)));
         }
-        let Some(own) = self.estimate_of_build(world)? else { return Ok(None) };
-        // Growth does not see a loss of one cut-off. Without a cut-off there is no growth, and a probe may have seen more than it.
-        let growth_if_sound = growth.filter(|_| errors.accuracy != Accuracy::Strayed);
-        let grown = |(error, growth): (f64, f64)| error.max(self.threshold.least()) * growth.max(1.0);
-        let estimate =
-            judge(if self.is_at_build(point) { own.error } else { own.error.zip(growth_if_sound).map(grown) });
-        let has_strayed = is_stale(growth) || (estimate.error.is_none() && own.error.is_some());
-        Ok(Some(if has_strayed { Estimate { verdict: Verdict::Strayed, error: None } } else { estimate }))
+        let strayed = Some(Estimate { verdict: Verdict::Strayed, error: None });
+        if is_stale(all.growth(world, number)?) {
+            return Ok(strayed);
+        }
+        let (value, fresh) = (all.value(world, number)?, self.evidence_at(world, point)?);
+        let guess = fresh.as_ref().and_then(|fresh| Some((value - fresh.value).abs() + error_of(fresh)?));
+        let estimate = judge(guess);
+        // A build there would have an estimate, or would have the pairs which were too many for the propagation.
+        let needs_build = guess.is_some() || fresh.is_some_and(|fresh| fresh.estimate.is_none());
+        Ok(if estimate.error.is_none() && needs_build && !self.is_at_build(point) { strayed } else { Some(estimate) })
     }
 
-    /// Shows rank 0 rough estimates of the errors of that evaluation's slopes, given that of its value, in order and in
-    /// pieces. On the other ranks those are empty. All ranks must call it.
-    pub fn estimate_slopes(
-        &self,
-        world: &mut World,
-        (all, number): (&Evaluations, usize),
-        value_error: f64,
-        mut visit: impl FnMut(&mut World, &[f64]) -> Result<()>,
-    ) -> Result<()> {
-        let (is_reader, mut done) = (world.rank() == 0, 0);
-        all.slope_errors(world, number, 0..all.parameters() as u64, &mut |world, errors| {
-            let scales = self.estimator.bounds().scales(world, done..done + errors.len() as u64)?;
-            done += errors.len() as u64;
-            let estimate = |(error, scales): (&f64, f64)| error.min(slope_factor(scales) * value_error);
-            visit(world, &Vec::from_iter(errors.iter().zip(scales).map(estimate).take_while(|_| is_reader)))
-        })
+    /// Each answer that lacks an estimate is warned of by its own verdict, once for each build and kind.
+    pub(crate) fn warn_of_estimate(&mut self, world: &mut World, estimate: Option<Estimate>) -> Result<()> {
+        match estimate.map(|estimate| estimate.verdict) {
+            Some(Verdict::Strayed) if !self.has_told(Doubt::Stale) => self.tell_once(world, Doubt::Strayed),
+            Some(Verdict::NotConverged) => self.tell_once(world, Doubt::NotConverged),
+            _ => Ok(()),
+        }
     }
+}
+
+fn most_pairs(own_pairs: u64) -> u64 {
+    own_pairs.saturating_mul(DEAREST).max(CHEAP_PAIRS)
+}
+
+pub(super) fn error_of(found: &Propagation) -> Option<f64> {
+    found.estimate?.error
 }

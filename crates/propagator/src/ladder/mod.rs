@@ -18,7 +18,10 @@ use crate::state::common_value;
 use crate::{Algebra, Estimate, Propagator, size};
 
 const REGION: &str = "ladder of cut-offs";
-const ESTIMATES: &str = "estimates of the rungs";
+const ESTIMATES: &str = "what the rungs have kept, and their estimates";
+
+/// Those of release 0.3.0, which could be far too small.
+const DOUBTFUL_ESTIMATES: &str = "estimates of the rungs";
 
 /// A share of a machine's free memory differs between launches by less than this factor.
 const ROOM_NOISE: f64 = 1.1;
@@ -126,6 +129,15 @@ impl Climbing {
         let estimates: Vec<_> = common_value(world, ESTIMATES)?.unwrap_or_default();
         for (Finished { rung, .. }, stored) in climbing.climb.finished.iter_mut().zip(estimates) {
             (rung.kept, rung.estimate) = stored;
+        }
+        if let Some(doubtful) = common_value::<Vec<(Option<f64>, Option<Estimate>)>>(world, DOUBTFUL_ESTIMATES)? {
+            climbing
+                .climb
+                .finished
+                .iter_mut()
+                .zip(doubtful)
+                .for_each(|(finished, (kept, _))| finished.rung.kept = kept);
+            climbing.bound.take_if(|bound| *bound == LadderBound::Tolerance);
         }
         let (is_unmeasured, measure) = (!Measure::is_saved(world)?, Measure::restore(world)?);
         Self { is_unmeasured, measure, ..climbing }.without_cramped_rungs(world).map(Some)

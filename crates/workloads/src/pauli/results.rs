@@ -34,12 +34,12 @@ impl<'a> Replays<'a> {
     }
 
     fn write_estimate(&self, world: &mut World, letter: &mut Letter, point: usize) -> Result<()> {
-        let all = self.gathering.all;
-        let estimate = self.propagator.estimate_of(world, (all, point), &(self.points)(point)?)?;
+        let (all, at) = (self.gathering.all, (self.points)(point)?);
+        let estimate = self.propagator.estimate_of(world, (all, point), &at)?;
         let error = estimate.and_then(|estimate| estimate.error);
         letter.write_value(world, &estimate.map(|estimate| (estimate, error.map_or(0, |_| all.parameters()))))?;
         let write = |world: &mut World, errors: &[f64]| letter.write(world, errors.as_bytes());
-        error.map_or(Ok(()), |error| self.propagator.estimate_slopes(world, (all, point), error, write))
+        error.map_or(Ok(()), |_| self.propagator.estimate_slopes(world, (all, point), &at, write))
     }
 }
 

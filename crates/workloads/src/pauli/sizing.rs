@@ -161,10 +161,14 @@ pub fn try_out(
     if header.method != Method::Replayed && !(header.mode.serve && world.is_resumed()) {
         reader.propagate_all(world, payload, propagator)?;
     }
+    if header.method != Method::Afresh && header.errors.are_estimated && !header.mode.serve {
+        (0..header.points).try_for_each(|number| propagator.estimate_point(world, &payload.point(number)?))?;
+    }
     let count = propagator.measure_so_far(world)?;
     // A resumed job was measured only for its evaluations, a resized one without the work that it has kept, and one
     // that serves only at its first point. None is a count for another launch.
-    let skips_points = header.mode.serve && header.method != Method::Replayed && header.points > 1;
+    let propagates_each_point = header.method != Method::Replayed || header.errors.are_estimated;
+    let skips_points = header.mode.serve && propagates_each_point && header.points > 1;
     let terms: u64 = propagator.known_summary().map_or(0, |summary| summary.terms);
     if world.rank() == 0 && !world.is_resumed() && !skips_points && !skips_old_work {
         world.report_count(postcard::to_stdvec(&(count, terms)).expect("plain numbers serialise"))?;

@@ -10,6 +10,7 @@ mod max_terms;
 mod noise;
 mod numbers;
 mod sizes;
+mod special_points;
 mod state_vector;
 mod term_values;
 mod tolerances;
