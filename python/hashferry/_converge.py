@@ -8,7 +8,17 @@ import warnings
 from collections.abc import Mapping, Sequence
 from typing import Any, Literal
 
-from hashferry._driver import DOUBTS, LOGGED_DOUBTS, PauliResult, Verdict, fields_of, launch, result_of, solve_options
+from hashferry._driver import (
+    DOUBTS,
+    LOGGED_DOUBTS,
+    PauliResult,
+    Verdict,
+    doubts_of,
+    fields_of,
+    launch,
+    result_of,
+    solve_options,
+)
 from hashferry._native import AccuracyWarning
 
 
@@ -74,9 +84,8 @@ def converge(
     arguments = ["solve", "--fit", "--json", "--tidy", *within, *solve_options(processes, dir, timeout, options, named)]
     found = launch(job, arguments, lambda *_: None, LOGGED_DOUBTS).only_line()
     results = [result_of({"operator": found.get("operator"), **own}) for own in found["evaluations"]]
-    for accuracy, doubt in DOUBTS.items():
-        if any((result.verdict or result.accuracy) == accuracy for result in results):
-            warnings.warn(doubt, AccuracyWarning, stacklevel=2)
+    for doubt in dict.fromkeys(doubt for own in found["evaluations"] for doubt in doubts_of(own)):
+        warnings.warn(DOUBTS[doubt], AccuracyWarning, stacklevel=2)
     ladder, first = [Rung(**rung) for rung in found["ladder"]], results[0]
     limits = (found["min_coefficient"], found["terms"], found["limited_by"])
     error = first.value_estimated_error

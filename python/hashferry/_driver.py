@@ -30,9 +30,10 @@ DOUBTS = {
     "stale": f"the point has left what the job's build can answer: its `growth` is over {MOST_GROWTH}, so the value "
     "and the gradient may be far off. `job.rebuild(point)` builds there, and `hashferry.minimize` does so by itself",
     "strayed": "the point has left what the job's build can answer, so the value and the gradient may be far off. "
-    "`job.evaluate(point)` gives their errors, and `job.rebuild(point)` builds there. At its own point, truncate less",
+    "`job.evaluate(point)` gives their errors, and `job.rebuild(point)` builds there. At its own point, truncate less. "
+    "If terms cancel there, slopes need a build about 0.05 away, which `Objective` and `minimize` make by themselves",
     "unknown": "the accuracy of this answer is unknown: the cut-offs drop too much for its error to be bounded, "
-    "or the job's `dir` holds it without one. Give the job `estimate=True` for a likely error, or truncate less",
+    "or the job's `dir` holds it without one. Truncate less. `estimate=True` gives a likely error, which is no bound",
     "not_converged": "the value has not converged: the cut-offs drop too much for its error to be estimated. "
     "Truncate less",
 }
@@ -101,7 +102,7 @@ class PauliResult:
     value_estimated_error: float | None = None
     """With `estimate`, how far `value` is likely to be off. It is `None` unless the verdict is exact or estimated."""
     gradient_estimated_error: NDArray[np.float64] | None = None
-    """The same for the slopes, but only roughly."""
+    """The same for the slopes, at the build's own point. At any other these are `gradient_error`."""
     verdict: Verdict | None = None
     """With `estimate`, whether there is one, or else whether to build at this point or to truncate less."""
 
@@ -340,11 +341,11 @@ class PauliJob:
 
     def _tell_doubts(self, replies: Iterable[Reply], stacklevel: int) -> None:
         for reply in replies:
-            doubt = "stale" if reply.get("growth", 1) > MOST_GROWTH else reply.get("verdict", reply.get("accuracy"))
-            if doubt in DOUBTS and self._told_doubts.get(doubt) != self._standing.builds:
-                self._told_doubts[doubt] = self._standing.builds
-                # Python shows one text once for each line of the caller, so the text names the build.
-                warnings.warn(f"build {self._standing.builds}: {DOUBTS[doubt]}", AccuracyWarning, stacklevel)
+            for doubt in doubts_of(reply):
+                if self._told_doubts.get(doubt) != self._standing.builds:
+                    self._told_doubts[doubt] = self._standing.builds
+                    # Python shows one text once for each line of the caller, so the text names the build.
+                    warnings.warn(f"build {self._standing.builds}: {DOUBTS[doubt]}", AccuracyWarning, stacklevel)
 
     def _ask(self, requests: Sequence[object], ahead: int = LINES_AHEAD) -> list[dict[str, Any]]:
         replies = self._launcher.ask(requests, ahead)
@@ -377,6 +378,13 @@ class PauliJob:
         # An input that an exception has cut short may well leave the job in doubt.
         with contextlib.suppress(InputError) if kind else contextlib.nullcontext():
             self.close()
+
+
+def doubts_of(answer: Mapping[str, Any]) -> list[str]:
+    """Its keys of `DOUBTS`. An estimate is no bound, so having one takes none away."""
+    if (answer.get("growth") or 1) > MOST_GROWTH:
+        return ["stale"]
+    return [doubt for doubt in DOUBTS if doubt in (answer.get("accuracy"), answer.get("verdict"))]
 
 
 def result_of(reply: Mapping[str, Any]) -> PauliResult:

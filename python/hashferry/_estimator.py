@@ -221,8 +221,8 @@ def doubt_of(result: PubResult, precision: float | None) -> str | None:
         return f"a value may be off by {error:.2g}, and the precision is {precision}; truncate less"
     if "not_converged" in verdicts:
         return "a value has not converged, since the cut-offs drop too much, and `stds` has its bound; truncate less"
-    if None in verdicts and "unknown" in result.metadata["accuracy"]:
-        return "the accuracy of a value is unknown, since the cut-offs drop too much; truncate less"
+    if "unknown" in result.metadata["accuracy"]:
+        return "the accuracy of a value is unknown, since the cut-offs drop too much for a useful bound; truncate less"
     return None
 
 

@@ -16,7 +16,7 @@ from numpy.typing import NDArray
 
 from hashferry._builds import Builds
 from hashferry._descent import Curvature, Sample, Vector, descend, dot
-from hashferry._driver import MOST_GROWTH, Accuracy, Verdict
+from hashferry._driver import MOST_GROWTH, Accuracy, Verdict, doubts_of
 from hashferry._native import AccuracyWarning, BudgetError
 from hashferry._surroundings import TURN, Promise, Surroundings, largest_coefficient
 
@@ -128,8 +128,8 @@ def minimize(
             LOG.warning("the minimum has no estimated error, since that needs more memory: %s", error)
         if found.gradient is not None:
             gradient[builds.held] = found.gradient[builds.held]
-        if (label := found.verdict or found.accuracy) not in (None, "exact", "estimated"):
-            doubt = f"the minimum may be far off: its accuracy is {label!r}. Read its errors, or truncate less"
+        if labels := " and ".join(map(repr, doubts_of(vars(found)))):
+            doubt = f"the minimum may be far off: its accuracy is {labels}. Read its errors, or truncate less"
             warnings.warn(doubt, AccuracyWarning, stacklevel=2)
         bounds = (found.value_error, found.gradient_error, found.kept, found.accuracy)
         errors = (*bounds, found.value_estimated_error, found.gradient_estimated_error, found.verdict)

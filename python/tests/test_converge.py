@@ -58,5 +58,15 @@ def test_a_false_plateau_has_not_converged() -> None:
     step = [{"pauli": f"X{one} X{other}", "angle": -0.02} for one, other in bonds]
     step += [{"pauli": f"Z{site}", "angle": -0.02 * 3.04438} for site in range(16)]
     job = {"kind": "pauli", "qubits": 16, "observable": [{"pauli": "Z5", "coefficient": 1}], "gates": step * 80}
-    found = hashferry.converge(job | {"gradient": False, "min_coefficient": 1e-5}, 2, tolerance=0.01)
-    assert not found.is_converged and 0.02 < abs(found.value - 0.9024) < found.value_estimated_error
+    with pytest.warns(hashferry.AccuracyWarning, match="unknown|not converged") as told:
+        found = hashferry.converge(job | {"gradient": False, "min_coefficient": 1e-5}, 2, tolerance=0.01)
+    assert not found.is_converged and abs(found.value - 0.9024) > 0.02
+    assert (found.verdict, found.value_estimated_error, len(told)) == ("not_converged", None, 2)
+
+
+def test_nor_has_a_quench_whose_steps_are_all_under_the_first_cut_off() -> None:
+    step = [{"pauli": f"{axis}{site} {axis}{site + 1}", "angle": 0.004} for site in (0, 2, 4, 1, 3) for axis in "XYZ"]
+    job = {"kind": "pauli", "qubits": 6, "observable": [{"pauli": "Z2", "coefficient": 1}], "gates": step * 150}
+    job |= {"initial_state": [0, 2, 4], "gradient": False, "min_coefficient": 1e-9}
+    found = hashferry.converge(job, 2, tolerance=0.01)
+    assert found.is_converged and abs(found.value - exact_value(job, [])) < found.value_estimated_error
