@@ -6,7 +6,7 @@ use hashferry_protocol::Bytes;
 use hashferry_store::Recap;
 
 /// For [`Rebuild::WithRecap`](crate::Rebuild): requests that give new ranks all that the answered ones have left in the
-/// commits, beyond what follows from the job. The ranks must carry them out without passing a safe point.
+/// commits, beyond what follows from the job. The ranks take them before their first safe point.
 #[derive(Clone, Default)]
 pub struct RecapSource(Arc<Mutex<State>>);
 
@@ -81,7 +81,7 @@ impl RecapSource {
 #[derive(Default)]
 pub struct Recapping {
     pub requests: Recap,
-    pub answered: usize,
+    taken: usize,
     digest: std::cell::OnceCell<[u8; 32]>,
 }
 
@@ -90,22 +90,14 @@ fn digest(requests: &[Vec<u8>]) -> [u8; 32] {
 }
 
 impl Recapping {
-    pub fn is_under_way(&self) -> bool {
-        self.answered < self.requests.len()
-    }
-
     pub fn digest(&self) -> Option<[u8; 32]> {
         (!self.requests.is_empty()).then(|| *self.digest.get_or_init(|| digest(&self.requests)))
     }
 
-    pub fn has_id(&self, id: u64) -> bool {
-        id >= u64::MAX - self.requests.len() as u64
-    }
-
-    /// The one that has no answer yet. Its id is above those of any launcher.
-    pub fn due(&self) -> Option<(u64, Bytes)> {
-        let request = self.requests.get(self.answered)?;
-        Some((u64::MAX - (self.requests.len() - self.answered) as u64, request.clone().into()))
+    pub fn take_next(&mut self) -> Option<Bytes> {
+        let request = self.requests.get(self.taken)?;
+        self.taken += 1;
+        Some(request.clone().into())
     }
 }
 

@@ -159,6 +159,7 @@ impl Site {
             anchored_ranks: self.anchored_ranks(),
             placed,
             has_reader: self.takes_requests && self.launch.entrance.is_none() && !self.shares_launcher(),
+            has_clients: self.launch.entrance.is_some(),
             points_file: self.launch.points_file,
         }
     }

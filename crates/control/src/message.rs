@@ -109,6 +109,8 @@ pub enum ToAgent {
     Mend(Vec<Edit>),
     /// Under [`Welcome::is_only_copy`]. Answered by `IsWhole`, after a look at this machine's files of the last commit.
     CheckCommit,
+    /// Rank 0 of a job that starts anew wants the next request of its recap. Answered by `Request`, at once.
+    NextOfRecap,
 }
 
 /// What is known of a job's size.

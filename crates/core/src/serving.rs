@@ -104,11 +104,31 @@ impl World {
         self.broadcast_value(&has_any)
     }
 
+    /// The next request of the recap, in a job that builds again. All ranks must call it, before their first safe point.
+    #[doc(hidden)]
+    pub fn next_of_recap(&mut self) -> Result<Option<Vec<u8>>> {
+        let mut request = None;
+        if let Some(agent) = self.agent.as_ref().filter(|_| self.rank() == 0) {
+            agent.tell(&ToAgent::NextOfRecap, &[])?;
+            let given = agent.answer(|message| if let ToRank::Request(it) = message { Some(it) } else { None })?;
+            request = given.map(|(_, lengths)| agent.requests.read(0..lengths[0])).transpose()?;
+        }
+        self.broadcast_value(&request)
+    }
+
     /// Answers a request, on rank 0. Answering again after a restart does no harm.
     pub fn answer(&mut self, id: u64, bytes: &[u8]) -> Result<()> {
         let mut letter = Letter::default();
         letter.write(self, bytes)?;
         letter.answer(self, id)
+    }
+}
+
+impl RequestFile {
+    fn read(&self, place: Range<u64>) -> Result<Vec<u8>> {
+        let mut bytes = vec![0; (place.end - place.start) as usize];
+        self.file.read_exact_at(&mut bytes, place.start)?;
+        Ok(bytes)
     }
 }
 
@@ -143,13 +163,8 @@ fn read_requests(world: &mut World, further_bytes: u64) -> Result<Option<(u64, V
     if lengths.is_empty() {
         return read_requests(world, further_bytes);
     }
-    let read = |place: Range<u64>| {
-        let mut bytes = vec![0; (place.end - place.start) as usize];
-        agent.requests.file.read_exact_at(&mut bytes, place.start)?;
-        Ok(bytes)
-    };
     let taken = places(&lengths).take_while(|place| place.end - lengths[0] <= further_bytes);
-    Ok(Some((id, taken.map(read).collect::<Result<_>>()?)))
+    Ok(Some((id, taken.map(|place| agent.requests.read(place)).collect::<Result<_>>()?)))
 }
 
 /// An answer or a result that rank 0 hands over while it writes it, and so never holds whole.

@@ -42,6 +42,8 @@ pub struct Config {
     pub anchored_ranks: u32,
     /// One host's launcher is the only client, and the job ends with its input. That host need not be a member.
     pub has_reader: bool,
+    /// Clients share the job, and each finds what the earlier ones have ordered.
+    pub has_clients: bool,
     /// A digest of this host's input, if that is a file that it could read in another's place.
     pub points_file: Option<u64>,
 }
@@ -156,9 +158,9 @@ pub enum Rebuild {
     Never,
     /// It would have to do all of its work again. So it first waits as long as that took, which this launch must have seen.
     IfQuick,
-    /// Its answers have been given, so it only has to build.
+    /// Its answers have been given, so it only has to build. The commit's recap names the build that clients have ordered.
     Always,
-    /// The same, but the ranks also need a recap of earlier requests from the reader's launcher or the commit.
+    /// The same for a job that grows. The recap has its steps, and may also come from the reader's launcher.
     WithRecap,
 }
 

@@ -57,6 +57,10 @@ pub enum Mutation {
     HeedAnyList,
     /// Leave an idle job's record on the shorter list.
     SkipCommitOfList,
+    /// Build a job with a gradient again from its job file alone.
+    ForgetBuild,
+    /// Take the hosts that a shorter list leaves out for lost.
+    LoseUnlisted,
     /// One of the store's.
     #[cfg(test)]
     Store(StoreMutation),

@@ -104,6 +104,18 @@ fn too_short(config: &Config, census: &Census<'_>) -> Error {
     Error::new(ErrorKind::Failed, message)
 }
 
+/// The error for a commit that lacks `what`, if that may lie on hosts which the list leaves out. Those are not lost.
+pub fn refuse_short_list(config: &Config, reports: &[&Report], what: &str) -> Option<Error> {
+    let is_in_doubt = |census: &Census<'_>| census.has_unlisted(config) && !Mutation::LoseUnlisted.is_active();
+    let census = Census::take(config, reports).filter(|census| is_in_doubt(census) && !config.accept_loss)?;
+    let (then, now) = (census.record.machines, config.machines());
+    let message = format!(
+        "the last commit cannot be recovered on this list: {what}. The job ran on {then} machines, and those that are not \
+         among these {now} may hold the rest. List them too. If their folders are gone, say so with --accept-loss"
+    );
+    Some(Error::new(ErrorKind::Failed, message))
+}
+
 /// A launch of a backup moves its fence. Beside it, the job's own folders pass for outdated, though they lack nothing.
 fn tried_backup(config: &Config, census: &Census<'_>, what: &str) -> Option<Error> {
     let commit = census.record.commit?;

@@ -267,16 +267,10 @@ impl Attempt {
         now: Duration,
     ) -> Option<Noted> {
         let news = self.tally.note(&self.crew, local_rank, news, view, now);
-        // The job cannot go on without any part of a recap.
-        view.refused_request.take_if(|(id, _)| self.recapping.has_id(*id));
         let event = match news? {
-            News::WantsRequest if self.recapping.is_under_way() => {
-                let (id, request) = self.recapping.due()?;
-                self.crew.request(Some((id, &[request])));
-                return None;
-            }
-            News::Answered(..) if self.recapping.is_under_way() => {
-                self.recapping.answered += 1;
+            News::WantsRecap => {
+                let request = self.recapping.take_next();
+                self.crew.request(request.as_ref().map(|request| (0, std::slice::from_ref(request))));
                 return None;
             }
             News::Published(result) => {

@@ -379,6 +379,10 @@ impl Session {
                 self.wants_request = true;
                 News::WantsRequest
             }
+            (ToAgent::NextOfRecap, _) => {
+                self.wants_request = true;
+                News::WantsRecap
+            }
             (ToAgent::PeekAtRequests, _) => {
                 self.wants_request = true;
                 News::PeeksAtRequests

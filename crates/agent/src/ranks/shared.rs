@@ -39,6 +39,7 @@ pub enum News {
     HasSteps,
     CallsRoll,
     WantsRequest,
+    WantsRecap,
     PeeksAtRequests,
     Answered(u64, Vec<u8>),
     CutsAreReady,

@@ -19,6 +19,14 @@ impl Commits {
         if is_new { self.extend_recap(&[]).map(|()| true) } else { Ok(false) }
     }
 
+    /// Drops all requests, since the next ones replace what those have done.
+    pub fn clear_recap(&mut self) -> Result<()> {
+        self.recap_bytes = self.recap_bytes.map(|_| 0);
+        // The next cut must edit the stream, even if that has its old length again.
+        self.recap_bytes.inspect(|_| self.streams.set(RECAP_STREAM, None));
+        self.extend_recap(&[])
+    }
+
     /// Adds a request, if this rank keeps them.
     pub fn extend_recap(&mut self, request: &[u8]) -> Result<()> {
         let Some(old_bytes) = self.recap_bytes else { return Ok(()) };

@@ -4,10 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hashferry_control::Level;
-use hashferry_store::{Adoption, Commit, Epoch, Point, Record, Results, uneven_safe_points};
+use hashferry_store::{Adoption, Commit, Epoch, Point, Record, uneven_safe_points};
 
 use super::Loans;
-use super::going_back::{Leave, RecapFrom};
+use super::going_back::{Lack, RecapFrom};
 use super::returns::{self, Change, Returns};
 use super::slow::Relief;
 use super::stop::{self, Stop};
@@ -48,7 +48,7 @@ pub enum Turn {
 
 pub type Works<'a> = [(&'a Report, &'a Work)];
 
-fn reports<'a>(works: &Works<'a>) -> Vec<&'a Report> {
+pub(super) fn reports<'a>(works: &Works<'a>) -> Vec<&'a Report> {
     works.iter().map(|(report, _)| *report).collect()
 }
 
@@ -585,8 +585,6 @@ impl Attempt {
         directive: &mut Directive,
     ) -> Result<Phase, Turn> {
         directive.has_stored_recap = works.iter().any(|(_, work)| work.findings.has_recap);
-        // The user may still go back to the P of the commit.
-        let can_rebuild = commit.processes == self.config.processes && self.config.can_rebuild(directive);
         match survey::judge(&self.config, &self.layout, commit, works, loans) {
             Judgement::Whole { mut sources, notices } => {
                 returns::prefer_stocked_sources(&mut sources, works, directive);
@@ -621,21 +619,11 @@ impl Attempt {
                 let resize = self.save.filter(|new| new.processes != commit.processes);
                 Ok(Phase::Adopt(Arc::new(Adoption { provisional: resize, ..self.adoption(Some(commit), works) })))
             }
-            Judgement::Wait(why) | Judgement::Lost(why) if can_rebuild => {
-                self.leave_commit((commit, why), Leave::Rebuild, works, directive)
-            }
-            // The user's leave for other last bits must not cost the grown steps too.
-            Judgement::GoBack { what, .. } if can_rebuild && directive.stake.results == Results::Resized => {
-                self.leave_commit((commit, what), Leave::Rebuild, works, directive)
-            }
-            Judgement::Lost(what) => {
-                let note = self.config.note_on_rebuilding(commit.processes, directive);
-                Err(Turn::End(Err(recovery::loss(&format!("{what}{note}")))))
-            }
-            Judgement::Wait(why) => Err(Turn::TooFew(why)),
             Judgement::End(error) => Err(Turn::End(Err(error))),
+            Judgement::Wait(why) => self.do_without(commit, (why, Lack::Away), works, directive),
+            Judgement::Lost(what) => self.do_without(commit, (what, Lack::Gone), works, directive),
             Judgement::GoBack { what, older } => {
-                self.leave_commit((commit, what), Leave::AcceptedLoss(older), works, directive)
+                self.do_without(commit, (what, Lack::Accepted(older)), works, directive)
             }
         }
     }

@@ -5,18 +5,20 @@ use std::time::Duration;
 
 use hashferry_store::{Adoption, Commit, Recap, Results};
 
-use super::attempt::Works;
+use super::attempt::{Works, reports};
 use super::{Attempt, Turn, stake, survey};
 use crate::membership::Membership;
 use crate::message::{Directive, Phase};
 use crate::{Error, ErrorKind, Rebuild, recovery};
 
-/// What allows an attempt to give up a commit that lacks ranks.
-pub enum Leave {
-    /// The user does, and this commit is the next to try.
-    AcceptedLoss(Option<Commit>),
-    /// The job's state follows from its job file and a recap.
-    Rebuild,
+/// Why the members lack some ranks of a commit.
+pub enum Lack {
+    /// A machine that is away may hold them.
+    Away,
+    /// No machine of the list holds them.
+    Gone,
+    /// The same, and the user allows the job to go back. This commit is the next to try.
+    Accepted(Option<Commit>),
 }
 
 /// Where a new build gets its recap.
@@ -35,20 +37,47 @@ impl Attempt {
     }
 
     /// The only way from a commit that the members have agreed on to anything earlier. `why` says what it lacks.
-    pub(super) fn leave_commit(
+    pub(super) fn do_without(
         &mut self,
-        (commit, why): (Commit, String),
-        leave: Leave,
+        commit: Commit,
+        (why, lack): (String, Lack),
         works: &Works<'_>,
         directive: &mut Directive,
     ) -> Result<Phase, Turn> {
-        if let Leave::AcceptedLoss(older) = leave {
-            self.loss.get_or_insert(why);
-            if older.is_none() {
-                self.tell_loss(None, directive);
+        let config = &*self.config;
+        let unlisted = recovery::refuse_short_list(config, &reports(works), &why);
+        // The user may still go back to the P of the commit.
+        let can_rebuild = commit.processes == config.processes && config.can_rebuild(directive) && unlisted.is_none();
+        // A new build keeps the recap, which an older commit may lack.
+        let keeps_more = directive.has_stored_recap && config.rebuild.serves();
+        match lack {
+            Lack::Away | Lack::Gone if can_rebuild => self.build_again(commit, why, works, directive),
+            Lack::Accepted(_) if can_rebuild && (keeps_more || directive.stake.results == Results::Resized) => {
+                self.build_again(commit, why, works, directive)
             }
-            return self.resume_from(older, works, directive);
+            Lack::Away => Err(Turn::TooFew(why)),
+            Lack::Gone => {
+                let note = config.note_on_rebuilding(commit.processes, directive);
+                Err(Turn::End(Err(unlisted.unwrap_or_else(|| recovery::loss(&format!("{why}{note}"))))))
+            }
+            Lack::Accepted(older) => {
+                self.loss.get_or_insert(why);
+                if older.is_none() {
+                    self.tell_loss(None, directive);
+                }
+                self.resume_from(older, works, directive)
+            }
         }
+    }
+
+    /// Gives up a commit whose state follows from the job file and a recap.
+    fn build_again(
+        &mut self,
+        commit: Commit,
+        why: String,
+        works: &Works<'_>,
+        directive: &mut Directive,
+    ) -> Result<Phase, Turn> {
         let recap = self.recap.take().and_then(|from| match from {
             RecapFrom::Launcher(recap) => Some(recap),
             RecapFrom::Commit => works.iter().find_map(|(_, work)| work.findings.recap.clone()),
@@ -57,6 +86,9 @@ impl Attempt {
         let outcome = match directive.stake.results {
             Results::Unique => "its grown steps stay the same, but the job file's finished points are lost",
             Results::Resized => "its grown steps stay the same, but later answers may have other last bits",
+            _ if self.config.rebuild == Rebuild::Always && !directive.has_stored_recap => {
+                "its answers stay the same. If a client of --serve has ever ordered a build here, it must do so again"
+            }
             _ => "its answers stay the same",
         };
         directive.notices.push(format!("warning: {why}; the job builds again from round 0, and {outcome}"));
@@ -88,23 +120,23 @@ impl Attempt {
         works: &Works<'_>,
         notices: &mut Vec<String>,
     ) -> Result<Recap, Turn> {
-        const WHAT: &str = "the file `recap`, with any steps that the job has grown by";
+        const WHAT: &str = "the file `recap`, with the grown steps or the build that clients have ordered";
         let config = &*self.config;
         let found = || {
             let all = works.iter().flat_map(|(report, work)| work.recaps.iter().map(|it| (report.from.machine, it)));
             all.filter(|(_, (attempt, _))| *attempt == rebuilt).map(|(machine, (_, recap))| (machine, recap))
         };
         if let Some(recap) = found().find_map(|(_, recap)| recap.clone().ok()?) {
-            let message =
-                format!("{} holds steps that no commit has yet; launch it with --points first", config.folder);
-            let is_usable = recap.is_empty() || config.rebuild == Rebuild::WithRecap;
+            let message = format!(
+                "{} holds steps or a build that no commit has yet; launch it with --points first",
+                config.folder
+            );
+            let is_usable = recap.is_empty() || config.rebuild.serves();
             return if is_usable { Ok(recap) } else { Err(Turn::End(Err(Error::new(ErrorKind::Usage, message)))) };
         }
         let unread = found().find_map(|(machine, recap)| Some(survey::on_host(config, machine, recap.as_ref().err()?)));
         let what = format!("no machine has a whole copy of {WHAT}");
         match unread {
-            // A job with a gradient has no steps.
-            _ if config.rebuild == Rebuild::Always => {}
             _ if self.is_takeover() => return Err(Turn::TooFew(survey::why_wait(WHAT, unread))),
             Some(unread) => {
                 let error = survey::unreadable(&format!("{WHAT},"), unread, "remove it if it is beyond repair");

@@ -8,6 +8,7 @@ use hashferry_store::{Recap, Results};
 use super::Leader;
 use super::going_back::RecapFrom;
 use crate::message::{Directive, Report};
+use crate::mutation::Mutation;
 use crate::placement::{need_bytes, tightest_bytes};
 use crate::{Config, Means, Rebuild};
 
@@ -23,7 +24,10 @@ impl Config {
         let is_allowed = match self.rebuild {
             Rebuild::Never => false,
             Rebuild::IfQuick => directive.experience.has_seen_start,
-            Rebuild::Always => directive.stake.results < Results::Unique,
+            // A reader names its build in each request, and a client that comes later cannot.
+            Rebuild::Always => {
+                directive.stake.results < Results::Unique && (directive.has_stored_recap || !self.has_clients)
+            }
             // Its steps weigh more than any result. A launcher that has read them has them too.
             Rebuild::WithRecap => directive.has_stored_recap || directive.experience.proven_budget_bytes > 0,
         };
@@ -34,10 +38,18 @@ impl Config {
     /// What to add to the loss of a commit of so many processes, in a job that does not build again.
     pub(super) fn note_on_rebuilding(&self, processes: u32, directive: &Directive) -> String {
         const RESIZED: &str = ". Its build has gone on after a resize, so a new one would give other last bits";
-        let launch = format!(". The job's grown steps are still stored, and a launch with -n {processes} and --points");
-        match (directive.stake.results == Results::Resized, directive.has_stored_recap && !self.shared_storage) {
-            (false, false) => String::new(),
-            (false, true) => format!("{launch}, and no --accept-loss, builds it again with them"),
+        const UNKNOWN: &str =
+            ". No whole rank says whether a client has ordered a build, so the job does not build again";
+        let launch = format!(
+            ". Any grown steps and any client's build are still stored, and a launch with -n {processes} and --points"
+        );
+        let may_rebuild = self.machines() > 1 && !self.shared_storage;
+        match (directive.stake.results == Results::Resized, directive.has_stored_recap && may_rebuild) {
+            (false, false) if may_rebuild && self.has_clients && self.rebuild == Rebuild::Always => UNKNOWN.into(),
+            (false, true) if directive.stake.has_served || !self.rebuild.serves() => {
+                format!("{launch} builds it again with them")
+            }
+            (false, _) => String::new(),
             (true, false) => RESIZED.into(),
             (true, true) => format!("{RESIZED}{launch} and --accept-loss builds it again with them"),
         }
@@ -68,6 +80,9 @@ impl Leader {
             Rebuild::WithRecap => {
                 let given = self.membership.fresh(now, config.lull()).find_map(|report| report.recap.clone());
                 given.map(RecapFrom::Launcher).or(self.directive.has_stored_recap.then_some(RecapFrom::Commit))
+            }
+            Rebuild::Always if self.directive.has_stored_recap && !Mutation::ForgetBuild.is_active() => {
+                Some(RecapFrom::Commit)
             }
             _ => Some(RecapFrom::Launcher(Recap::default())),
         }

@@ -5,8 +5,9 @@ use std::sync::Arc;
 use fastrand::Rng;
 
 use super::rules::{running, stopped};
-use super::schedules::assert_all_pass;
+use super::schedules::{assert_all_pass, assert_pass};
 use super::world::{Checked, TIMEOUT, World, folder_of, millis};
+use crate::mutation::{Mutation, plant};
 use crate::{ErrorKind, Pace, Rebuild};
 
 pub const BUILDS_AGAIN: &str = "builds again";
@@ -189,6 +190,97 @@ fn with_stored_recap(world: &mut World) {
     (world.launcher_has_recap, world.ranks_keep_recap) = (false, true);
 }
 
+/// A job with a gradient, whose commits hold a build that a client has ordered.
+fn with_clients_build(world: &mut World) {
+    with_stored_recap(world);
+    (world.config.rebuild, world.config.has_clients) = (Rebuild::Always, true);
+}
+
+#[test]
+fn forgetting_a_clients_build_is_caught() {
+    let run = |mutation| {
+        let mut world = running(6, with_clients_build);
+        plant(mutation);
+        [1, 4].into_iter().for_each(|machine| world.kill(machine));
+        let verdict = world.verdict();
+        plant(None);
+        verdict.map(|verdict| verdict.is_ok() && world.was_told(BUILDS_AGAIN))
+    };
+    assert_eq!(run(None), Ok(true));
+    assert!(run(Some(Mutation::ForgetBuild)).unwrap_err().contains("without the steps"));
+}
+
+#[test]
+fn a_missing_recap_is_no_empty_one() {
+    let mut world = stopped(6, |world| {
+        with_clients_build(world);
+        world.ranks_keep_recap = false;
+    });
+    [1, 4].into_iter().for_each(|machine| world.destroy(machine));
+    world.boot_all();
+    world.fail(ErrorKind::Failed, &["cannot be recovered", "whether a client has ordered a build"]);
+
+    let mut world = running(6, with_clients_build);
+    [1, 4].into_iter().for_each(|machine| world.destroy(machine));
+    assert!(world.run_until(5 * TIMEOUT, |world| world.reported_safe_point() == 0).unwrap());
+    world.black_out();
+    for machine in [0, 2, 3, 5] {
+        world.files.lock().unwrap().ruin(&folder_of(machine).join("recap").to_string_lossy());
+    }
+    world.boot_all();
+    world.fail(ErrorKind::Failed, &["cannot be recovered", "recap"]);
+}
+
+#[test]
+fn the_users_leave_to_go_back_costs_nothing_that_a_new_build_keeps() {
+    for adjust in [with_stored_recap, with_clients_build] {
+        let mut world = stopped(6, adjust);
+        [1, 4].into_iter().for_each(|machine| world.destroy(machine));
+        world.config.accept_loss = true;
+        world.succeed(None);
+        assert!(world.was_told(BUILDS_AGAIN));
+    }
+}
+
+/// A stopped job is launched on most of its hosts, and then on all. No disk is harmed.
+fn run_shorter_list(seed: u64) -> Checked {
+    let mut rng = Rng::with_seed(seed);
+    let machines = rng.u16(5..10);
+    let mut world = World::new(rng.u64(..), machines, rng.u32(9..20), Pace::EveryRounds(1));
+    [with_stored_recap, with_clients_build][rng.usize(..2)](&mut world);
+    world.boot_all();
+    world.commit_more(rng.u64(2..9));
+    world.black_out();
+    let mut folders = Vec::from_iter(world.all().map(|machine| world.back_up(machine)));
+    rng.shuffle(&mut folders);
+    (0..).zip(&folders).for_each(|(machine, folder)| world.put_in(machine, folder));
+    let fewer = rng.u16(machines / 2 + 1..machines);
+    world.set_machines(fewer);
+    world.boot_all();
+    match world.verdict()? {
+        Err(error) if !error.message.contains("List them too") => return Err(error.message),
+        Err(_) => {
+            world.set_machines(machines);
+            world.finish(None)?.map_err(|error| error.message)?;
+        }
+        Ok(_) => {}
+    }
+    if world.was_told(BUILDS_AGAIN) { Err("a commit was given up while every disk was whole".into()) } else { Ok(()) }
+}
+
+#[test]
+fn random_shorter_lists_never_make_a_job_build_again() {
+    assert_pass(0..100, run_shorter_list);
+}
+
+#[test]
+fn taking_unlisted_hosts_for_lost_is_caught() {
+    plant(Some(Mutation::LoseUnlisted));
+    let caught = (0..100).find_map(|seed| run_shorter_list(seed).err());
+    plant(None);
+    assert!(caught.unwrap().contains("every disk was whole"));
+}
+
 #[test]
 fn a_launch_that_cannot_build_again_names_the_one_that_keeps_the_steps() {
     let mut world = stopped(6, with_stored_recap);
@@ -318,6 +410,10 @@ fn run_rebuilds(seed: u64) -> Checked {
     world.config.has_reader = world.config.rebuild != Rebuild::IfQuick && seed % 2 == 1;
     if world.config.rebuild == Rebuild::WithRecap && seed % 4 < 2 {
         with_stored_recap(&mut world);
+    }
+    if world.config.rebuild == Rebuild::Always && seed.is_multiple_of(4) {
+        with_clients_build(&mut world);
+        world.config.max_restarts = 1000;
     }
     if seed % 5 == 4 {
         world.config.means.room_bytes = world.config.processes.div_ceil(machines.into()).into();

@@ -56,6 +56,7 @@ pub fn config(machines: u16, processes: u32, pace: Pace) -> Config {
         anchored_ranks: 0,
         placed: None,
         has_reader: false,
+        has_clients: false,
         points_file: None,
     }
 }

@@ -48,6 +48,7 @@ pub fn run(world: &mut World) -> Result<()> {
 fn answer(world: &mut World) -> Result<Option<Answer>> {
     let payload = Payload::open(world.payload().try_clone()?, PAYLOAD_HEADER_BYTES)?;
     let (header, mut propagator) = (payload.header, payload.propagator(world)?);
+    session::recap::begin(world, &header, &mut propagator)?;
     if let Some(fit) = header.fit {
         return fit::solve(world, &payload, propagator, fit).map(Some);
     }

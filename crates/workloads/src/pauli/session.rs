@@ -11,12 +11,14 @@
 //! | `parts` | launcher | the grown circuit, cut up for the ranks |
 //! | `renaming` | both | a step's Clifford gates, as a map of keys |
 //! | `orders` | both | what they say to each other |
+//! | `recap` | ranks | keeps the notes for a new build, with a gradient too |
 //! | `servant` | ranks | carries out the orders |
 
 mod dialogue;
 mod orders;
 mod parts;
 mod place;
+pub(super) mod recap;
 mod renaming;
 mod servant;
 mod steps;

@@ -144,6 +144,81 @@ fn on_five_hosts(shared: Option<&'static str>, solve: &str) -> Cluster {
     cluster
 }
 
+impl Cluster {
+    /// A new client, once it has read its `ready` line.
+    fn client(&self) -> Running {
+        let (_, way) = self.command.split_once(" --hosts ").unwrap();
+        let mut client =
+            self.scratch.start(&format!("ask ising-ring.json --hosts {}", way.replace(TIMEOUT, "--timeout 3min")));
+        client.next_json();
+        client
+    }
+
+    fn stop(&mut self) {
+        self.runs[0].as_ref().unwrap().launcher().signal(Signal::TERM);
+        self.finish().into_iter().for_each(|finished| drop(finished.expect(75, &[])));
+    }
+}
+
+#[test]
+fn a_clients_build_and_its_generation_outlast_new_builds() {
+    let mut cluster = on_five_hosts(None, "solve ising-ring.json -n 7 --serve");
+    cluster.boot_all("");
+    let mut old = cluster.client();
+    let own = ask(&mut old, POINT);
+    [r#"{"build": [0.7, 0.2]}"#, r#"{"build": [0.7, 0.6]}"#].iter().for_each(|line| drop(ask(&mut old, line)));
+    let answer = ask(&mut old, POINT);
+    assert_ne!(answer["value"], own["value"]);
+    cluster.lose_pair_and_build_again();
+    let mut new = cluster.client();
+    assert_eq!(ask(&mut new, POINT), answer);
+    ask(&mut new, r#"{"build": [0.5, 0.6]}"#);
+    old.send_line(POINT);
+    assert_eq!(old.next_json()["replaced"], true);
+    let answer = ask(&mut new, POINT);
+    drop((old, new));
+
+    // The new build's commits hold it too, through a launch that reads points.
+    [1, 3].into_iter().for_each(|machine| cluster.boot(machine, ""));
+    cluster.runs[1].as_mut().unwrap().rank(2);
+    cluster.runs[3].as_mut().unwrap().rank(5);
+    assert_eq!(ask(&mut cluster.client(), POINT), answer);
+    cluster.stop();
+    for machine in [1, 3] {
+        std::fs::remove_dir_all(cluster.scratch.path(&format!("disk-{machine}"))).unwrap();
+    }
+    let served = cluster.command.clone();
+    cluster.command = served.replace("--serve", "--points -");
+    cluster.boot_all("");
+    cluster.reader().next_json();
+    assert_eq!(ask(cluster.reader(), POINT), own);
+    cluster.reader().wait_for_log(BUILDS_AGAIN);
+    cluster.end_well();
+    cluster.command = served;
+    cluster.boot_all("");
+    assert_eq!(ask(&mut cluster.client(), POINT), answer);
+}
+
+#[test]
+fn a_resize_that_takes_no_points_keeps_whole_copies_of_the_steps() {
+    let scratch = Scratch::new();
+    scratch.vary("ising-ring.json", "job.json", json!({"gradient": false}));
+    let solve = |options: &str| format!("solve job.json --machines 5 --dir state {options}");
+    let mut run = scratch.start(&solve("-n 5 --points -"));
+    run.next_json();
+    let answer = ask(&mut run, STEP);
+    run.finish().expect(0, &[]);
+    scratch.run(&solve("-n 7 --resize")).expect(0, &[]);
+    for machine in [1, 3] {
+        std::fs::remove_dir_all(scratch.path(&format!("state/machine-{machine}"))).unwrap();
+    }
+    let mut run = scratch.start(&solve("-n 7 --points -"));
+    assert_eq!(run.next_json()["grown_steps"], 1);
+    ask(&mut run, r#"{"steps": 0}"#);
+    assert_eq!(ask(&mut run, STEP), answer);
+    run.finish().expect(0, &[BUILDS_AGAIN]);
+}
+
 #[test]
 fn a_launch_that_serves_waits_for_the_hosts_that_hold_finished_points() {
     let mut cluster = on_five_hosts(None, "solve ising-ring.json -n 7");

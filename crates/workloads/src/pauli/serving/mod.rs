@@ -117,7 +117,7 @@ impl Servant<'_> {
         if wish == Wish::Latest {
             return self.notes.answer_with_latest(world, &self.propagator, id);
         }
-        // A point may name a later build too, if the job has had to build again from round 0.
+        // A point may name a later build too, if the job commits nothing or has gone back past its commits.
         let is_another = name.generation != BuildName::UNRIVALLED && name.digest != latest.digest;
         if is_another && wish != Wish::Build && name.generation <= latest.generation {
             return world.answer(id, Rejection::Replaced.bytes());

@@ -12,6 +12,7 @@ use zerocopy::{FromBytes, IntoBytes};
 use super::asker::{BuildName, Latest};
 use crate::job::Method;
 use crate::pauli::circuit::Header;
+use crate::pauli::session::recap::write_notes;
 use crate::pauli::strings::Strings;
 
 /// More than all that comes before a build's floor.
@@ -76,7 +77,7 @@ impl Notes {
         }
         self.admission = (world.size(), world.broadcast_value(&hashferry::engine::admission(world).need_bytes())?);
         world.admit_for_now(0)?;
-        propagator.write_notes(world, 0, &self.head())
+        write_notes(world, propagator, 0, self.head())
     }
 
     /// For a build that is whole, so that one which is refused halfway replaces nothing. `build` is where its floor and its
@@ -89,11 +90,11 @@ impl Notes {
         (shared, build): (&SharedRequests, Range<u64>),
     ) -> Result<()> {
         self.latest = latest;
-        propagator.write_notes(world, 0, &[&self.head(), latest.as_bytes()].concat())?;
+        write_notes(world, propagator, 0, [&self.head(), latest.as_bytes()].concat())?;
         for start in build.clone().step_by(PART_BYTES) {
             let mut part = vec![0; PART_BYTES.min((build.end - start) as usize)];
             shared.file.read_exact_at(&mut part, start)?;
-            propagator.write_notes(world, propagator.notes_bytes(), &part)?;
+            write_notes(world, propagator, propagator.notes_bytes(), part)?;
         }
         Ok(())
     }

@@ -105,11 +105,11 @@ pub enum Order {
     FindOperator(OperatorName),
     /// Commit without the notes from `start` on, if they end at `end`, and with `tail`. Others are another launcher's.
     Forget { start: u64, end: u64, tail: Vec<u8> },
-    /// Replace the end of the notes, in ranks that start anew. Their first commit then holds them.
+    /// In a recap: replace the end of the notes.
     Restore { start: u64, bytes: Vec<u8> },
     /// Propagate this circuit in place of the job's, at the request's point, and keep nothing of it.
     Other { circuit: Vec<u8>, all_zeros_ask: bool },
-    /// Note, in ranks that start anew, that the answers which were stored without a mark follow earlier rules.
+    /// In a recap: note that the answers which were stored without a mark follow earlier rules.
     RestoreEarlierRules,
     /// End with these terms and pairs. It gets no answer, so ranks that restart without their notes are given it again.
     Finish([u64; 2]),

@@ -1,6 +1,6 @@
 //! The ranks' side of a dialogue.
 
-use hashferry::{Circuit, Point, Propagator, Result, Summary, World, engine};
+use hashferry::{Circuit, Point, Propagator, Result, Summary, World};
 
 use super::orders::{After, Found, NOTES_AT_ONCE, NotesName, Order, Part, Report, Whole};
 use super::steps::{COUNTS_BYTES, last_counts};
@@ -41,7 +41,6 @@ pub fn serve(
     errors: ErrorFields,
 ) -> Result<Answer> {
     let mut servant = Servant::new(reader, propagator, errors);
-    servant.take_up_recap(world)?;
     while let Some((id, request)) = next_request(world, |world| servant.save_again(world))? {
         servant.note_id(world, id)?;
         let report = servant.obey(world, request)?;
@@ -66,10 +65,6 @@ pub fn serve(
     publish(world, Summary { terms, pairs, seconds: 0.0 }, Findings::default())
 }
 
-fn recap(world: &mut World, order: &Order) -> Result<()> {
-    engine::commits_mut(world).extend_recap(&super::dialogue::request(&[], order))
-}
-
 impl<'a> Servant<'a> {
     pub fn new(reader: &'a Reader, mut propagator: Propagator<Strings>, errors: ErrorFields) -> Self {
         propagator.begin_serving();
@@ -89,33 +84,14 @@ impl<'a> Servant<'a> {
         }
     }
 
-    /// A folder that has been resized, or that had no recap, gets one from its notes.
-    fn take_up_recap(&self, world: &mut World) -> Result<()> {
-        if self.propagator.has_lost_gates() {
-            return Ok(());
-        }
-        let (rank, size) = (world.rank(), world.size());
-        let lacks_requests = engine::commits_mut(world).take_up_recap(rank, size)?;
-        let mut does_any = [u8::from(lacks_requests)];
-        world.all_reduce(&mut does_any, u8::max)?;
-        for start in (0..self.propagator.notes_bytes()).step_by(NOTES_AT_ONCE).take_while(|_| does_any == [1]) {
-            let bytes = self.propagator.read_notes(world, start, NOTES_AT_ONCE)?;
-            if lacks_requests {
-                self.recap_notes(world, start, bytes)?;
-            }
-        }
-        Ok(())
-    }
-
     fn write_notes(&mut self, world: &mut World, start: u64, bytes: Vec<u8>) -> Result<()> {
-        self.propagator.write_notes(world, start, &bytes)?;
         if start < self.hasher.count() {
             self.hasher.reset();
         }
         if start == self.hasher.count() {
             self.hasher.update(&bytes);
         }
-        self.recap_notes(world, start, bytes)
+        super::recap::write_notes(world, &mut self.propagator, start, bytes)
     }
 
     /// It reads the notes only after a restart, or once their end has been replaced.
@@ -124,11 +100,6 @@ impl<'a> Servant<'a> {
             self.hasher.update(&self.propagator.read_notes(world, self.hasher.count(), NOTES_AT_ONCE)?);
         }
         Ok(NotesName::of(&self.hasher))
-    }
-
-    fn recap_notes(&self, world: &mut World, start: u64, bytes: Vec<u8>) -> Result<()> {
-        let mark = (start == 0 && self.propagator.has_earlier_rules()).then_some(Order::RestoreEarlierRules);
-        [Order::Restore { start, bytes }].into_iter().chain(mark).try_for_each(|order| recap(world, &order))
     }
 
     /// Within notes, further orders are on their way.
@@ -149,7 +120,7 @@ impl<'a> Servant<'a> {
     pub fn obey(&mut self, world: &mut World, Request { point, growth }: Request) -> Result<Report> {
         let Ok(order) = postcard::from_bytes(&growth) else { return Ok(Report::Malformed) };
         drop(growth);
-        self.is_within_notes = matches!(order, Order::Keep { is_last: false, .. } | Order::Restore { .. });
+        self.is_within_notes = matches!(order, Order::Keep { is_last: false, .. });
         match order {
             Order::Recall { start } => {
                 let bytes = self.propagator.read_notes(world, start, NOTES_AT_ONCE)?;
@@ -197,18 +168,10 @@ impl<'a> Servant<'a> {
                 }
                 Ok(Report::Done)
             }
-            Order::Restore { start, bytes } => {
-                self.write_notes(world, start, bytes)?;
-                // Notes begin with the answer at the job's own point, which was its trial.
-                note_own_points_done(world).map(|()| Report::Done)
-            }
+            Order::Restore { .. } | Order::RestoreEarlierRules => Ok(Report::Malformed),
             Order::Finish(counts) => {
                 self.last_counts = Some(counts);
                 Ok(Report::Done)
-            }
-            Order::RestoreEarlierRules => {
-                self.propagator.inherit_earlier_rules();
-                recap(world, &Order::RestoreEarlierRules).map(|()| Report::Done)
             }
             Order::Other { circuit, all_zeros_ask } => {
                 self.expect(Whole { gain: 1.0, all_zeros_ask });
