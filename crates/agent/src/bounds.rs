@@ -226,14 +226,10 @@ pub const FILE_CLOCK_LEAD: Duration = Duration::from_secs(300);
 pub const WAITING_REQUEST_BYTES: u64 = 16 << 20;
 pub const WAITING_REQUEST_PARTS: u64 = 64;
 
-/// The connections of clients that one agent takes. Each costs a descriptor or two, and 1 KiB while it is idle.
-pub const MAX_CLIENTS: usize = 128;
+/// The descriptors that an agent keeps for clients. Each may have a spare connection, or else a tunnel, which takes two.
+pub const CLIENT_FILES: usize = 2 * hashferry_protocol::MAX_CLIENTS;
 
-/// What a client on another machine may have at the desk, unless one request alone has more. Eight points of 16,000
-/// parameters can then share a pass while eight more are on their way.
-pub const CLIENT_SHARED_BYTES: u64 = 2 << 20;
-
-/// One such request may take this part of the free memory, since it is held several times over.
+/// A request that is longer than the desk's account may take this part of the free memory, since it is held several times over.
 pub const CLIENT_REQUEST_PARTS: u64 = 8;
 
 /// A client's bytes are sealed and read in pieces of this size, and so many are read before others get their turn.
@@ -244,6 +240,12 @@ pub const CLIENT_READS_AT_ONCE: usize = 16;
 /// replies are only overdue takes the longest.
 pub const CLIENT_FIRST_PAUSE: Duration = Duration::from_millis(20);
 pub const CLIENT_LONGEST_PAUSE: Duration = Duration::from_secs(1);
+
+/// While hosts are heard, a client waits at least this long for rank 0's. They take seconds to see that it is lost.
+pub const LEAST_PATIENCE_WITH_HEARD_HOSTS: Duration = Duration::from_secs(10);
+
+/// For how long a client that ends with the turn looks for a host to tell.
+pub const CLIENT_FAREWELL: Duration = Duration::from_secs(2);
 
 /// For how many lulls a client that has lost the host of rank 0 takes only ways that pass large packets. That lets it try
 /// several other hosts.

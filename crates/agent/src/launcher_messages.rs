@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use hashferry_protocol::{Ask, Ending, ToClient, Whereabouts};
+use hashferry_protocol::{Ask, Ending, Run, ToClient, Whereabouts};
 use serde::{Deserialize, Serialize};
 
 use crate::Event;
@@ -13,8 +13,8 @@ pub enum ToLauncher {
     Event(Event),
     /// Rank 0 runs here, and the launcher is its client.
     Desk(ToClient),
-    /// An attempt has begun. If the launcher is its reader, and rank 0 runs on another host, this is where.
-    MustCall(Option<Whereabouts>),
+    /// An attempt has begun. If the launcher is its reader, and rank 0 runs on another host, this is where, and in which run.
+    MustCall(Option<Whereabouts>, Option<Run>),
     /// The job may build again. It says so at each beat, until it has the recap.
     WantsRecap {
         origin: u64,

@@ -40,7 +40,7 @@ mod system;
 mod trace;
 
 pub use bounds::open_files_needed;
-pub use clients::{Inquirer, Service, ask};
+pub use clients::{Inquirer, Service, ask, desk_bytes};
 pub use disk_watch::DiskWatch;
 pub use drain::drain;
 pub use folder::{committed_size, glance, status};

@@ -278,9 +278,22 @@ pub const REQUESTS_AT_ONCE: usize = 8;
 /// What one client may have at the desk: a pass that is under way, and the next.
 pub const REQUESTS_PER_CLIENT: usize = 2 * REQUESTS_AT_ONCE;
 
-/// Once a desk keeps this much that a client has not said it has, that client gets no further pass. Below that, the
-/// client says so only with its next request.
+/// Once a desk keeps this much that a client has not said it has, that client gets no further pass.
 pub const KEPT_REPLY_BYTES: u64 = 64 << 10;
+
+/// The clients that one agent takes. Each costs 1 KiB while it is idle.
+pub const MAX_CLIENTS: usize = 128;
+
+/// What a client on a connection may ask room for, unless one request alone has more. Eight points of 16,000 parameters
+/// can then share a pass while eight more are on their way.
+pub const GUEST_SHARED_BYTES: u64 = 2 << 20;
+
+/// Each client may have so much in requests outside the desk's account, and as much in replies. So short lines cost no
+/// round trip for a grant, and the client says only with its next request that it has their replies.
+pub const STANDING_BYTES: u64 = 4 << 10;
+
+/// A client that neither uses its grant nor takes its replies for so long loses their room, if another waits for it.
+pub const STALL: Duration = Duration::from_secs(3);
 
 /// How long a client whose link has closed keeps its replies and its turn. One that lives calls again at once.
 pub const SEAT_GRACE: Duration = Duration::from_secs(3);

@@ -81,7 +81,10 @@ pub use abridging::{LastPhase, Phases};
 pub use action::{Action, CrewOrder};
 pub use agreement::{ListCopy, ListTail, Offer};
 pub use blame::{FOLDER_FAILED, JOINING_ADVICE};
-pub use bounds::{PROBATION_TIMEOUTS, STRAIN_SPAN, SYMPTOM_GRACE, stop_patience};
+pub use bounds::{
+    MAX_CLIENTS, PROBATION_TIMEOUTS, REQUESTS_AT_ONCE, REQUESTS_PER_CLIENT, STANDING_BYTES, STRAIN_SPAN, SYMPTOM_GRACE,
+    stop_patience,
+};
 pub use catch_up::{PassEnd, Wants};
 pub use common::{Common, Pool};
 pub use config::{Arrangement, Config, Pace, Rebuild};
@@ -104,8 +107,8 @@ pub use report::{
 };
 pub use roll_call::RollCall;
 pub use serving::{
-    Account, Allowance, Ask, Backlog, Bytes, Desk, Link, Opening, Refusals, Roles, Roster, Session, Shown, ToClient,
-    Whereabouts, Wish,
+    Account, Allowance, Ask, Backlog, Bytes, Desk, Link, Opening, Pin, Refusals, Roles, Roster, Run, Session, Shown,
+    ToClient, Turn, Turns, Whereabouts, Wish,
 };
 pub use shares::Shares;
 pub use strain::Strain;

@@ -49,6 +49,16 @@ pub enum Mutation {
     TakeRepeats,
     /// Do not send replies again on a client's new link.
     DeliverOnce,
+    /// Have a client heed the hosts of any run.
+    FollowAnyRun,
+    /// Take copies of a run's folders for the run itself.
+    FollowCopies,
+    /// Grant every client its own allowance, whatever the others hold.
+    KeepNoAccount,
+    /// Leave a client its room at the desk however long it stalls.
+    WaitForStalled,
+    /// Forget between attempts whose turn it is.
+    ForgetTurn,
     /// Let a host stand in for the reader, though its file differs.
     ReadAnyFile,
     /// Give a silent host's place away, whatever the rest know and hold.

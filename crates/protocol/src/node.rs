@@ -1,5 +1,6 @@
 //! One agent's place among the others: whom it follows, and what it passes on.
 
+mod clients;
 mod hosts;
 mod watching;
 

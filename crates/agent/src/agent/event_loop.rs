@@ -231,7 +231,7 @@ impl<'a> Agent<'a> {
                 self.fixtures.site.forgiven = forgiven;
                 let _ = self.fixtures.outbox.send(ToLauncher::Forgiven(forgiven));
             }
-            self.reception.beat(self.config.timeout, now);
+            self.beat_for_clients(now);
             self.lender.iter().for_each(Lender::beat);
             if self.drain_listener.as_mut().is_some_and(DrainListener::has_news) {
                 self.ask_to_leave();

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 use std::sync::mpsc::{Receiver, channel};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use hashferry_control::Secret;
 use hashferry_protocol::ToClient;
@@ -22,7 +22,7 @@ pub struct Service {
     pub secret: Secret,
     /// Its [`Launch::identity`](crate::Launch::identity).
     pub identity: [u8; 32],
-    /// How long to go on calling while no host answers.
+    /// How long to go on calling while no host answers, or nothing gets through to rank 0.
     pub timeout: Duration,
 }
 
@@ -54,34 +54,32 @@ pub fn ask(
         ((secret, Site::client_terms(identity), None), Directory::new(&addresses, Some((hosts.into(), port))));
     let caller =
         Caller::start(proof, directory, move |news| drop(heard.send(Message::Heard(news)))).map_err(cannot_start)?;
-    let mut has_told_of_silence = false;
+    // Trouble that is older than the last reply that has been passed on may be this loop's own, since that can block.
+    let (mut last_event, mut told_trouble) = (Instant::now(), None);
     for message in &messages {
         match message {
             Message::Request(Some(request)) => client.backlog.push(request),
             Message::Request(None) => client.backlog.close(None),
-            Message::Heard(Heard::Word(ToClient::Refused(error) | ToClient::End(error))) => return Err(error),
+            Message::Heard(Heard::Word(ToClient::End(error))) => return Err(error),
             Message::Heard(Heard::Word(word)) => {
-                has_told_of_silence = false;
+                let is_reply = matches!(word, ToClient::Reply(..));
                 client.hear(Route::Caller, word).into_iter().try_for_each(&mut events)?;
+                last_event = if is_reply { Instant::now() } else { last_event };
             }
-            Message::Heard(Heard::Nobody { calls, is_denied: true, .. }) => {
-                let why =
-                    format!("no host accepts the secret. Give the job's own, and its --port. It was called {calls}");
-                return Err(Error::new(ErrorKind::Usage, why));
+            Message::Heard(Heard::Trouble(trouble)) => {
+                let time = trouble.until.saturating_duration_since(trouble.since.max(last_event));
+                if time >= trouble.patience(timeout) {
+                    return Err(trouble.into_error(timeout));
+                }
+                if let Some(notice) = trouble.notice(time).filter(|_| told_trouble < Some(trouble.since)) {
+                    told_trouble = Some(trouble.until);
+                    events(Event::Notice(notice))?;
+                }
             }
-            Message::Heard(Heard::Nobody { silence, calls, .. }) if silence >= timeout => {
-                let why = format!("no host of the job has answered for {timeout:?}. It was called {calls}");
-                return Err(Error::new(ErrorKind::Resumable, why));
-            }
-            Message::Heard(Heard::Nobody { calls, .. }) if !std::mem::replace(&mut has_told_of_silence, true) => {
-                events(Event::Notice(format!("no host of the job answers; calling again. It was called {calls}")))?;
-            }
-            Message::Heard(Heard::Nobody { .. }) => {}
             Message::Heard(Heard::Ended) => {
                 return Err(Error::new(ErrorKind::Failed, "the calls to the job have failed"));
             }
         }
-        std::iter::from_fn(|| client.refuse_oversized()).try_for_each(&mut events)?;
         client.speak(|_, asks| caller.send(asks));
         if client.backlog.is_done() {
             break;

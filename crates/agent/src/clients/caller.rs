@@ -2,6 +2,7 @@
 //!
 //! Every host says where that is. One that is paused says nothing, and one that is cut off may not know that it has been
 //! replaced. So whenever replies are overdue, the caller also asks the other hosts in turn, and follows the newest attempt.
+//! It heeds only the hosts of its own run.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -10,32 +11,28 @@ use std::time::{Duration, Instant};
 
 use hashferry_control::wire::MAX_MESSAGE_BYTES;
 use hashferry_control::{Secret, random_bytes};
-use hashferry_protocol::{Ask, Ident, Opening, ToClient, Whereabouts, Wish};
+use hashferry_protocol::{Ask, Ident, Opening, Pin, Run, ToClient, Whereabouts, Wish};
 use mio::{Interest, Token};
 
-use crate::bounds::{CLIENT_FIRST_PAUSE, CLIENT_LONGEST_PAUSE, CLIENT_PADDED_LULLS, MAX_CLIENT_CALLS};
+use super::rota::Rota;
+use super::trouble::{Cause, Failures, Trouble};
+use crate::bounds::{CLIENT_FAREWELL, CLIENT_FIRST_PAUSE, CLIENT_LONGEST_PAUSE, CLIENT_PADDED_LULLS, MAX_CLIENT_CALLS};
 use crate::mailbox::{self, EventQueue, Mailbox};
-use crate::net::{ANY_MACHINE, Connection, Directory, Endpoint, FailedCalls, Handshake, Purpose};
+use crate::net::{ANY_MACHINE, Connection, Directory, Endpoint, Handshake, Purpose};
 
 const BOTH_WAYS: Interest = Interest::READABLE.add(Interest::WRITABLE);
 
 /// What a caller passes on.
 pub enum Heard {
     Word(ToClient),
-    /// No host has answered for so long, and this is what became of the calls.
-    Nobody {
-        silence: Duration,
-        calls: String,
-        /// None has ever answered, and each that was reached has hung up on the proof.
-        is_denied: bool,
-    },
+    Trouble(Trouble),
     /// It has sent what it could and closed its connections, or else it has panicked.
     Ended,
 }
 
 enum Mail {
     Asks(Vec<Ask>),
-    Hint(Whereabouts),
+    Hint(Whereabouts, Option<Run>),
     End,
 }
 
@@ -56,35 +53,38 @@ impl Caller {
             endpoint: Endpoint { list: list.into(), ..Endpoint::of_client(me, terms, secret) },
             queue,
             hear: Box::new(hear),
-            hosts: [given, Directory::new(&[], None)],
+            quick_calls: given.len(),
+            rota: Rota::new(given, me.life as u16),
+            pin: Pin::default(),
             beat: CLIENT_LONGEST_PAUSE / 2,
             calls: BTreeMap::new(),
             last_token: 0,
             desk: None,
             hint: None,
-            turn: 0,
             pause: CLIENT_FIRST_PAUSE,
             next_call: now,
             next_beat: now,
             last_content: now,
             last_reply: now,
+            last_progress: now,
             last_heard: None,
             born: now,
             ids: (0, 0),
-            failed: FailedCalls::default(),
-            denials: 0,
+            has_turn: false,
+            has_had_desk: false,
+            failures: Failures::default(),
         };
         mailbox::spawn("caller", move || search.run()).map(|()| Self(mailbox))
     }
 
-    /// They are dropped if no desk is open. The next one that opens is sent everything anew.
+    /// They are dropped unless the opening that they answer still holds. The next one is sent everything anew.
     pub fn send(&self, asks: Vec<Ask>) {
         self.0.send(Mail::Asks(asks));
     }
 
     /// For a launcher, whose own agent knows.
-    pub fn hint(&self, desk: Whereabouts) {
-        self.0.send(Mail::Hint(desk));
+    pub fn hint(&self, desk: Whereabouts, run: Option<Run>) {
+        self.0.send(Mail::Hint(desk, run));
     }
 }
 
@@ -101,27 +101,35 @@ struct Call {
     handshakes: Vec<Handshake>,
     /// The host that it has reached.
     machine: u16,
+    /// The run that this says it serves, once it has been heeded.
+    claim: Option<Option<Run>>,
+    /// See [`Pin::hear`].
+    may_rename: bool,
     /// When it was dialled, or last brought a sound chunk.
     heard: Instant,
     /// The attempt in which that host says that it runs rank 0.
     desk_of: Option<u64>,
     opening: Option<Box<Opening>>,
+    /// The last ask on it, without its wish.
+    sign_of_life: Option<Ask>,
+    /// A further part of a long reply has come since the last beat.
+    is_receiving: bool,
 }
 
 struct Search {
     endpoint: Endpoint,
     queue: EventQueue<Mail>,
     hear: Box<dyn Fn(Heard) + Send>,
-    /// Those that the client was given, and those that the job has named last.
-    hosts: [Directory; 2],
+    rota: Rota,
+    /// How many more calls may follow a failed one at once.
+    quick_calls: usize,
+    pin: Pin,
     beat: Duration,
     calls: BTreeMap<usize, Call>,
     last_token: usize,
     /// The call that the client's words take.
     desk: Option<usize>,
     hint: Option<Whereabouts>,
-    /// Counts the calls to other hosts.
-    turn: usize,
     pause: Duration,
     next_call: Instant,
     next_beat: Instant,
@@ -129,12 +137,16 @@ struct Search {
     last_content: Instant,
     /// Or when the oldest request without one was sent.
     last_reply: Instant,
+    /// When the job last replied or kept the client waiting, or the client had nothing to wait for.
+    last_progress: Instant,
+    /// When a host of its run was.
     last_heard: Option<Instant>,
     born: Instant,
     /// The ids that follow the last reply and the last request.
     ids: (u64, u64),
-    failed: FailedCalls,
-    denials: usize,
+    has_turn: bool,
+    has_had_desk: bool,
+    failures: Failures,
 }
 
 impl Drop for Search {
@@ -146,8 +158,8 @@ impl Drop for Search {
 
 impl Search {
     fn run(mut self) {
-        let mut is_ending = false;
-        while !is_ending {
+        let mut deadline = None;
+        while deadline.is_none_or(|deadline| !self.give_up_turn() && Instant::now() < deadline) {
             let due = self.tend(Instant::now());
             let ready = self.queue.wait(Some(due.saturating_duration_since(Instant::now())));
             let now = Instant::now();
@@ -155,25 +167,46 @@ impl Search {
             while let Ok(mail) = self.queue.mail.try_recv() {
                 match mail {
                     Mail::Asks(asks) => asks.iter().for_each(|ask| self.send(ask, now)),
-                    Mail::Hint(desk) => self.note_hint(desk, now),
-                    Mail::End => is_ending = true,
+                    Mail::Hint(desk, run) => {
+                        self.repin(Pin(run));
+                        self.note_hint(desk, now);
+                    }
+                    Mail::End => deadline = Some(now + CLIENT_FAREWELL),
                 }
             }
             self.flush();
         }
     }
 
+    /// Tells each host that it hears, since no desk may be open. Returns whether that is done.
+    fn give_up_turn(&mut self) -> bool {
+        let (finish, lull) = (Ask { wish: Wish::Finish(None), ..Ask::default() }, self.lull());
+        let is_heard = |call: &&mut Call| call.claim.is_some() && call.heard.elapsed() <= lull;
+        let heard = self.calls.values_mut().filter(|_| self.has_turn).filter(is_heard);
+        let told = heard.map(|call| call.connection.queue(&finish)).count();
+        self.flush();
+        told > 0 || !self.has_turn
+    }
+
     fn lull(&self) -> Duration {
         3 * self.beat
     }
 
+    fn is_waiting(&self) -> bool {
+        self.ids.0 < self.ids.1
+    }
+
     fn send(&mut self, ask: &Ask, now: Instant) {
-        let Some(call) = self.desk.and_then(|token| self.calls.get_mut(&token)) else { return };
-        if self.ids.0 >= self.ids.1 {
-            self.last_reply = now;
+        let (is_waiting, call) = (self.is_waiting(), self.desk.and_then(|token| self.calls.get_mut(&token)));
+        let is_answered = |opening: &Opening| (opening.attempt, opening.link) == (ask.attempt, ask.link);
+        let Some(call) = call.filter(|call| call.opening.as_deref().is_some_and(is_answered)) else { return };
+        if !is_waiting {
+            (self.last_reply, self.last_progress) = (now, now);
         }
-        self.ids = (ask.oldest, if let Wish::Request(id, _) = ask.wish { id + 1 } else { self.ids.1 });
+        let end = if let Wish::Request(id, _) | Wish::Announce(id, _) = ask.wish { id + 1 } else { 0 };
+        self.ids = (ask.oldest.max(self.ids.0), end.max(self.ids.1));
         call.connection.queue(ask);
+        call.sign_of_life = Some(Ask { wish: Wish::Nothing, ..*ask });
     }
 
     fn flush(&mut self) {
@@ -192,18 +225,26 @@ impl Search {
     /// Makes the calls and the beats that are due, and returns when the next are.
     fn tend(&mut self, now: Instant) -> Instant {
         if now >= self.next_beat {
+            // Time that this process has slept through says nothing about the job.
+            if now - self.next_beat > self.lull() {
+                (self.last_progress, self.last_heard) = (now, self.last_heard.and(Some(now)));
+            }
             self.next_beat = now + self.beat;
-            let proved = self.calls.values_mut().filter(|call| call.handshakes.is_empty());
-            proved.for_each(|call| call.connection.queue_beat());
+            for call in self.calls.values_mut().filter(|call| call.handshakes.is_empty()) {
+                match call.sign_of_life.as_ref().filter(|_| std::mem::take(&mut call.is_receiving)) {
+                    Some(ask) => call.connection.queue(ask),
+                    None => call.connection.queue_beat(),
+                }
+            }
             self.flush();
-            self.tell_of_silence(now);
+            self.trouble(now).into_iter().for_each(|trouble| (self.hear)(Heard::Trouble(trouble)));
         }
         let is_open = self.sound_desk(now).map(|call| call.opening.is_some());
         if is_open.is_some() {
-            (self.last_content, self.pause) = (now, CLIENT_FIRST_PAUSE);
+            (self.last_content, self.pause, self.quick_calls) = (now, CLIENT_FIRST_PAUSE, self.rota.round());
             self.next_call = self.next_call.min(now + CLIENT_LONGEST_PAUSE);
         }
-        if is_open == Some(true) && (self.ids.0 >= self.ids.1 || now - self.last_reply <= self.lull()) {
+        if is_open == Some(true) && (!self.is_waiting() || now - self.last_reply <= self.lull()) {
             self.calls.retain(|token, _| Some(*token) == self.desk);
             self.next_call = now;
             return self.next_beat;
@@ -214,45 +255,66 @@ impl Search {
         self.next_beat.min(self.next_call)
     }
 
-    fn tell_of_silence(&self, now: Instant) {
-        let silence = now - self.last_heard.unwrap_or(self.born);
-        if silence > self.lull() && self.failed.count > 0 {
-            let is_denied = self.last_heard.is_none() && self.denials >= 2 * self.hosts[0].len();
-            (self.hear)(Heard::Nobody { silence, calls: self.failed.to_string(), is_denied });
-        }
+    fn note_progress(&mut self, now: Instant) {
+        (self.last_progress, self.failures) = (now, Failures::default());
+    }
+
+    /// What has kept the client from its replies for over a lull, if anything has.
+    fn trouble(&self, now: Instant) -> Option<Trouble> {
+        let (failures, heard) = (&self.failures, self.last_heard.unwrap_or(self.born));
+        let refusal = failures.why_turned_away().filter(|_| self.last_heard.is_none());
+        let is_sure = (failures.is_denied || failures.refusal.is_some()) && self.rota.has_called_all_given();
+        let is_final = refusal.is_some() && is_sure;
+        let (cause, since) = match (refusal, self.desk.and_then(|token| self.calls.get(&token))) {
+            (Some(error), _) => (Cause::Refusal(error), heard),
+            _ if now - heard > self.lull() && failures.calls.count > 0 => (Cause::Silence, heard),
+            (_, Some(desk)) => (Cause::Stuck(desk.address), self.last_progress),
+            _ if failures.has_met_full_host => (Cause::Full, self.last_progress),
+            _ => (Cause::NoWayToDesk, self.last_progress),
+        };
+        let calls = || failures.calls.to_string();
+        (now - since > self.lull()).then(|| Trouble { cause, since, until: now, is_final, calls: calls() })
     }
 
     fn call_around(&mut self, has_desk: bool, now: Instant) {
         // One host that is heard is enough to bring news at once. The rest make way, the oldest first.
         let (lull, desk) = (self.lull(), self.desk);
-        let is_witness = |call: &Call| call.handshakes.is_empty() && now - call.heard <= lull;
+        let is_witness = |call: &Call| call.claim.is_some() && now - call.heard <= lull;
         let witness = self.calls.iter().rfind(|(token, call)| Some(**token) != desk && is_witness(call));
-        let kept = [desk, witness.map(|(token, _)| *token)];
-        self.calls.retain(|token, call| kept.contains(&Some(*token)) || !call.handshakes.is_empty());
+        let (kept, way) = ([desk, witness.map(|(token, _)| *token)], witness.map(|(_, call)| call.address));
+        self.calls.retain(|token, call| kept.contains(&Some(*token)) || call.claim.is_none());
         let old = self.calls.keys().rev().skip(MAX_CLIENT_CALLS).filter(|token| !kept.contains(&Some(**token)));
         Vec::from_iter(old.copied()).into_iter().for_each(|token| drop(self.calls.remove(&token)));
 
         if !has_desk {
             self.call_desk(now);
         }
-        let [given, named] = self.hosts.each_ref().map(Directory::len);
-        let (round, place) = (self.turn / (given + named), self.turn % (given + named));
-        let (list, machine) = if place < given { (0, place) } else { (1, place - given) };
-        let address = self.hosts[list].address_to_try(machine as u16, round);
-        self.turn += 1;
-        self.dial(&address, Purpose::Client, now);
+        let (address, is_given) = self.rota.next();
+        let is_desks = |address: &SocketAddr| self.hint.is_some_and(|hint| hint.address == Some(*address));
+        if !(has_desk && address.as_ref().is_ok_and(is_desks)) {
+            // A launcher's own agent names the run.
+            let may_rename = is_given && self.endpoint.me.machine == ANY_MACHINE;
+            self.dial(&address, Purpose::Client, may_rename, now);
+        }
         if self.hint.is_some() && now - self.last_content > lull {
-            self.dial(&address, Purpose::Through, now);
+            self.dial(&way.map_or(address, Ok), Purpose::Through, false, now);
         }
         self.next_call = now + if has_desk { CLIENT_LONGEST_PAUSE } else { self.pause };
         self.pause = (2 * self.pause).min(CLIENT_LONGEST_PAUSE / 2);
+    }
+
+    /// A host that says no at once has cost no time, so the next is called at once too, for one round.
+    fn hurry(&mut self, now: Instant) {
+        if self.quick_calls > 0 && self.sound_desk(now).is_none() {
+            (self.quick_calls, self.next_call) = (self.quick_calls - 1, self.next_call.min(now + CLIENT_FIRST_PAUSE));
+        }
     }
 
     /// After a cut, TCP may back off for as long again, so a call that stays silent gets a successor.
     fn call_desk(&mut self, now: Instant) {
         let Some(address) = self.hint.and_then(|hint| hint.address) else { return };
         if !self.calls.values().any(|call| call.address == address && now - call.heard <= self.lull()) {
-            self.dial(&Ok(address), Purpose::Client, now);
+            self.dial(&Ok(address), Purpose::Client, false, now);
         }
     }
 
@@ -263,8 +325,8 @@ impl Search {
         has_lost_desk && now - self.last_content <= CLIENT_PADDED_LULLS * self.lull()
     }
 
-    fn dial(&mut self, address: &io::Result<SocketAddr>, purpose: Purpose, now: Instant) {
-        self.failed.note_call(address);
+    fn dial(&mut self, address: &io::Result<SocketAddr>, purpose: Purpose, may_rename: bool, now: Instant) {
+        self.failures.calls.note_call(address);
         let &Ok(address) = address else { return };
         self.last_token += 1;
         let called = self.endpoint.begin_plain_call(address).and_then(|mut stream| {
@@ -278,21 +340,38 @@ impl Search {
         }
         match called.map(Connection::new) {
             Ok(connection) => {
-                let (machine, desk_of, opening) = (ANY_MACHINE, None, None);
-                let call = Call { connection, address, handshakes, machine, heard: now, desk_of, opening };
+                let call = Call {
+                    connection,
+                    address,
+                    handshakes,
+                    machine: ANY_MACHINE,
+                    claim: None,
+                    may_rename,
+                    heard: now,
+                    desk_of: None,
+                    opening: None,
+                    sign_of_life: None,
+                    is_receiving: false,
+                };
                 self.calls.insert(self.last_token, call);
             }
-            Err(error) => self.failed.note_error(address, &error),
+            Err(error) => self.failures.calls.note_error(address, &error),
         }
     }
 
     fn serve(&mut self, token: usize, now: Instant) {
         let Err(error) = self.try_serve(token, now) else { return };
-        if let Some(call) = self.calls.remove(&token).filter(|call| !call.handshakes.is_empty()) {
-            self.failed.note_error(call.address, &error);
-            self.denials +=
-                usize::from(matches!(error.kind(), io::ErrorKind::UnexpectedEof | io::ErrorKind::PermissionDenied));
+        if let Some(call) = self.calls.get(&token)
+            && let Some(handshake) = call.handshakes.last()
+        {
+            self.failures.note_failed_handshake(call.address, &error, handshake.has_nonce());
         }
+        self.hang_up(token);
+        self.hurry(now);
+    }
+
+    fn hang_up(&mut self, token: usize) {
+        self.calls.remove(&token);
         if self.desk.take_if(|desk| *desk == token).is_some() {
             (self.hear)(Heard::Word(ToClient::Closed));
         }
@@ -305,27 +384,75 @@ impl Search {
             (_, call.machine, call.heard) = (call.handshakes.pop(), greeting.from.machine, now);
         }
         let received = call.connection.receive(MAX_MESSAGE_BYTES);
-        // One host that is full, or has been launched for another job, must not end a client that others serve.
-        if let ([ToClient::Refused(why), ..], Some(_)) = (&received.messages[..], self.last_heard) {
-            self.failed.note_refusal(call.address, why.to_string());
-            return Err(io::ErrorKind::ConnectionRefused.into());
-        }
         if received.has_life {
-            (call.heard, self.last_heard, self.failed) = (now, Some(now), FailedCalls::default());
+            call.heard = now;
         }
         if received.has_more {
             self.queue.registry().reregister(&mut call.connection.stream, Token(token), BOTH_WAYS)?;
         }
-        received.messages.into_iter().for_each(|word| self.take(token, word, now));
+        let is_receiving = received.has_part && call.opening.is_some();
+        call.is_receiving |= is_receiving;
+        for word in received.messages {
+            if let Err(why) = self.screen(token, &word, now) {
+                self.failures.calls.note_refusal(self.calls[&token].address, why);
+                return Err(io::ErrorKind::ConnectionRefused.into());
+            }
+            self.take(token, word, now);
+        }
+        if received.has_life && self.calls[&token].claim.is_some() {
+            self.last_heard = Some(now);
+            // One that has had no desk has yet to send its first request.
+            if is_receiving || (self.has_had_desk && !self.is_waiting()) {
+                self.note_progress(now);
+            }
+        }
         received.end.map_or(Ok(()), Err)
     }
 
+    /// Says why a host is of no use, if this word shows that. Such a host must not end a client that others serve.
+    fn screen(&mut self, token: usize, word: &ToClient, now: Instant) -> Result<(), String> {
+        let call = &self.calls[&token];
+        match *word {
+            ToClient::Refused(ref error) => Err(self.failures.refusal.insert(error.clone()).to_string()),
+            ToClient::Run(claim) => {
+                let mut pin = self.pin;
+                pin.hear(claim, call.may_rename);
+                if !pin.admits(claim) {
+                    let other = "it serves another run of this job, from other folders or from copies of these";
+                    return Err(if claim.is_some() { other } else { "its folder is new" }.into());
+                }
+                let call = self.calls.get_mut(&token).expect("it has just been read");
+                (call.claim, call.may_rename) = (Some(claim), self.endpoint.me.machine == ANY_MACHINE);
+                self.repin(pin);
+                Ok(())
+            }
+            ToClient::Full => {
+                (self.failures.has_met_full_host, self.last_heard) = (true, Some(now));
+                if self.desk == Some(token) && !self.has_had_desk {
+                    let (cause, calls) = (Cause::Full, String::new());
+                    (self.hear)(Heard::Trouble(Trouble { cause, since: now, until: now, is_final: true, calls }));
+                }
+                Err("it has too many clients".into())
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Hangs up on the hosts that are of another run now.
+    fn repin(&mut self, pin: Pin) {
+        if !pin.admits(std::mem::replace(&mut self.pin, pin).0) {
+            self.hint = None;
+        }
+        let strangers = self.calls.iter().filter(|(_, call)| call.claim.is_some_and(|claim| !pin.admits(claim)));
+        Vec::from_iter(strangers.map(|(token, _)| *token)).into_iter().for_each(|token| self.hang_up(token));
+    }
+
     fn take(&mut self, token: usize, word: ToClient, now: Instant) {
-        let call = self.calls.get_mut(&token).expect("it has just been read");
+        let (call, is_desk) = (self.calls.get_mut(&token).expect("it has just been read"), self.desk == Some(token));
         match &word {
             ToClient::Hosts(roster) => {
                 let names = roster.names.as_ref().filter(|(names, _)| names.len() == roster.addresses.len());
-                self.hosts[1] = Directory::new(&roster.addresses, names.cloned());
+                self.rota.rename(Directory::new(&roster.addresses, names.cloned()));
                 self.beat = roster.beat.clamp(CLIENT_FIRST_PAUSE / 2, CLIENT_LONGEST_PAUSE);
                 self.next_beat = self.next_beat.min(now + self.beat);
                 return;
@@ -337,14 +464,21 @@ impl Search {
                 }
                 return desk.into_iter().for_each(|desk| self.note_hint(desk, now));
             }
-            ToClient::Open(opening) => call.opening = Some(opening.clone()),
+            ToClient::Run(_) => return,
+            ToClient::Waits => return self.note_progress(now),
+            ToClient::Open(opening) => {
+                (call.opening, self.has_had_desk) = (Some(opening.clone()), self.has_had_desk || is_desk)
+            }
             ToClient::Closed => call.opening = None,
-            ToClient::Reply(id, _) if self.desk == Some(token) => {
-                (self.ids.0, self.last_reply) = (id.saturating_add(1), now)
+            ToClient::Turn { is_own, .. } if is_desk => self.has_turn = *is_own,
+            ToClient::Reply(id, _) if is_desk => {
+                (self.ids.0, self.last_reply) = (id.saturating_add(1), now);
+                self.note_progress(now);
+                self.pin.settle();
             }
             _ => {}
         }
-        if self.desk == Some(token) || matches!(word, ToClient::Refused(_) | ToClient::End(_)) {
+        if is_desk || matches!(word, ToClient::End(_)) {
             (self.hear)(Heard::Word(word));
         }
     }
@@ -355,13 +489,14 @@ impl Search {
         let is_better = old.is_none_or(|old| new.desk_of > old.desk_of || now - old.heard > self.lull());
         if is_better && self.desk != Some(token) {
             let opening = new.opening.clone();
+            self.has_had_desk |= opening.is_some();
             self.desk.replace(token).and_then(|old| self.calls.remove(&old));
             (self.hear)(Heard::Word(opening.map_or(ToClient::Closed, ToClient::Open)));
         }
     }
 
     fn note_hint(&mut self, desk: Whereabouts, now: Instant) {
-        // A job that has been launched in new folders counts its attempts anew.
+        // A host that has been cut off, or has lost its folder, may name an attempt that never ran.
         let is_current = |hint: Whereabouts| hint.attempt > desk.attempt && self.sound_desk(now).is_some();
         if !self.hint.is_some_and(is_current) && self.hint.replace(desk) != Some(desk) && self.sound_desk(now).is_none()
         {

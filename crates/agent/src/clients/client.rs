@@ -28,6 +28,7 @@ pub struct Client {
     sessions: BTreeMap<Route, Session>,
     /// Tells the thread that reads how many bytes each reply has freed.
     freed: Option<Sender<usize>>,
+    waits_for_turn: bool,
     pub told_of_requests: Option<bool>,
 }
 
@@ -37,6 +38,7 @@ impl Client {
             backlog: Backlog::new(u64::from_le_bytes(random_bytes())),
             sessions: BTreeMap::new(),
             freed: None,
+            waits_for_turn: false,
             told_of_requests: Some(false),
         }
     }
@@ -75,12 +77,20 @@ impl Client {
                 return published.into_iter().chain(opening.budgets.map(Event::Serving)).collect();
             }
             ToClient::Closed => _ = self.sessions.remove(&route),
-            ToClient::Busy if self.backlog.note_busy() => {
-                return vec![Event::Notice("the job takes one client at a time, and another has it; waiting".into())];
+            ToClient::Turn { holder, is_own } => {
+                self.backlog.holder = Some(holder);
+                if !std::mem::replace(&mut self.waits_for_turn, !is_own) && !is_own {
+                    return vec![Event::Notice(
+                        "the job takes one client at a time, and another has it; waiting".into(),
+                    )];
+                }
             }
+            ToClient::Grant(ids) => self.sessions.get_mut(&route).into_iter().for_each(|it| it.note_grant(ids.clone())),
             ToClient::Reply(id, reply) => return Vec::from_iter(self.settle(id, reply)),
             ToClient::Told(event) => return vec![event],
-            ToClient::Busy
+            ToClient::Run(_)
+            | ToClient::Full
+            | ToClient::Waits
             | ToClient::Refused(_)
             | ToClient::End(_)
             | ToClient::Hosts(_)
@@ -100,13 +110,6 @@ impl Client {
                 |answer| Event::Answer(Arc::unwrap_or_clone(answer)),
             ),
         )
-    }
-
-    /// Refuses the oldest request, if no desk would take it.
-    pub fn refuse_oversized(&mut self) -> Option<Event> {
-        let mut reasons = self.sessions.values().map(|session| self.backlog.why_oversized(session));
-        let why = reasons.next()?.filter(|_| reasons.all(|why| why.is_some()))?;
-        self.settle(self.backlog.oldest()?, Err(why))
     }
 
     /// Whether it has requests, if no desk is open and that is news.
@@ -143,7 +146,7 @@ mod tests {
         (0..20).for_each(|number| source.send(vec![number; BYTES]).unwrap());
         drop(source);
         client.fill_from(requests, move |request| offers.send(request).is_ok()).unwrap();
-        open(&mut client, 0, Allowance { shared_bytes: 8 << 20, most_bytes: u64::MAX });
+        open(&mut client, 0, Allowance { shared_bytes: 8 << 20, standing_bytes: u64::MAX });
         let (mut read, mut sent) = (0, Vec::new());
         for number in 0..20 {
             let needed = offered.iter().take((number + 3_usize).min(20).saturating_sub(read));
@@ -164,7 +167,7 @@ mod tests {
     fn requests_that_wait_reach_a_desk_in_one_piece() {
         let (mut client, mut pieces) = (Client::new(), Vec::new());
         (0..15).for_each(|number| client.backlog.push(vec![number]));
-        open(&mut client, 0, Allowance { shared_bytes: 99, most_bytes: 9 });
+        open(&mut client, 0, Allowance { shared_bytes: 99, standing_bytes: 99 });
         (0..2).for_each(|_| client.speak(|_, asks| pieces.push(asks.len())));
         assert_eq!(pieces, [15]);
     }
@@ -172,25 +175,9 @@ mod tests {
     #[test]
     fn an_agent_that_opens_late_takes_no_request_from_another() {
         let (mut client, mut places) = (Client::new(), Vec::new());
-        [1, 0].into_iter().for_each(|place| open(&mut client, place, Allowance { shared_bytes: 9, most_bytes: 9 }));
+        [1, 0].into_iter().for_each(|place| open(&mut client, place, Allowance { shared_bytes: 9, standing_bytes: 9 }));
         client.backlog.push(vec![1]);
         client.speak(|route, asks| places.push((route == Route::Agent(1), matches!(asks[0].wish, Wish::Request(..)))));
         assert_eq!(places, [(false, true), (true, true)]);
-    }
-
-    #[test]
-    fn a_request_that_the_desk_would_not_take_is_refused_in_its_turn() {
-        let (mut client, mut sent) = (Client::new(), Vec::new());
-        [1, 10, 2].into_iter().for_each(|bytes| client.backlog.push(vec![0; bytes]));
-        assert_eq!(client.refuse_oversized(), None);
-        open(&mut client, 0, Allowance { shared_bytes: 99, most_bytes: 9 });
-        let mut speak = |client: &mut Client| client.speak(|_, asks| sent.extend(asks.into_iter().map(|ask| ask.wish)));
-        speak(&mut client);
-        assert_eq!(client.refuse_oversized(), None);
-        let first = client.backlog.oldest().unwrap();
-        client.settle(first, Ok(Bytes::default()));
-        assert!(matches!(client.refuse_oversized(), Some(Event::TooLarge { cause, .. }) if cause.contains("10 bytes")));
-        speak(&mut client);
-        assert_eq!(sent, [Wish::Request(first, vec![0].into()), Wish::Request(first + 2, vec![0; 2].into())]);
     }
 }

@@ -1,18 +1,21 @@
 //! An agent's clients. It tells them where rank 0 runs, and if that is here, passes their words to and from the desk.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::net::{SocketAddr, TcpStream};
 use std::sync::Arc;
 use std::time::Duration;
 
 use hashferry_control::wire::MAX_MESSAGE_BYTES;
-use hashferry_protocol::{Allowance, Ask, Desk, Link, Opening, Refusals, Roster, Shown, ToClient, Whereabouts};
+use hashferry_protocol::{
+    Allowance, Ask, Desk, Link, MAX_CLIENTS, Opening, REQUESTS_AT_ONCE, REQUESTS_PER_CLIENT, Refusals, Roster, Run,
+    STANDING_BYTES, Shown, ToClient, Turn, Whereabouts, Wish,
+};
 use mio::{Interest, Registry, Token};
 use rustix::process::{Resource, getrlimit};
 
 use super::tunnel::Tunnel;
-use crate::bounds::{CLIENT_REQUEST_PARTS, CLIENT_SHARED_BYTES, MAX_CLIENTS};
+use crate::bounds::{CLIENT_FILES, CLIENT_REQUEST_PARTS};
 use crate::net::Connection;
 use crate::{Error, ErrorKind, Event, read_ahead_bytes, system};
 
@@ -22,7 +25,7 @@ pub const FIRST_CLIENT_TOKEN: usize = usize::MAX / 2;
 const BOTH_WAYS: Interest = Interest::READABLE.add(Interest::WRITABLE);
 
 /// What a message of a client has besides its request.
-const ASK_BYTES: usize = 64;
+const ASK_BYTES: usize = 80;
 
 struct Guest {
     connection: Connection,
@@ -30,7 +33,10 @@ struct Guest {
     /// Its machine, if it is a launcher of this job.
     machine: Option<u16>,
     heard: Duration,
+    /// A further part of a request has come since the last beat.
+    is_sending: bool,
     /// What it was last told.
+    run: Option<Run>,
     whereabouts: Option<Whereabouts>,
     /// The hosts, if it has yet to hear of them.
     roster: Option<Arc<Roster>>,
@@ -51,13 +57,14 @@ pub struct Reception {
     guests: BTreeMap<usize, Guest>,
     tunnels: BTreeMap<usize, Tunnel>,
     calls: usize,
+    run: Option<Run>,
     whereabouts: Option<Whereabouts>,
     open: Option<Box<OpenDesk>>,
     pub refusals: Refusals,
     /// While no desk is open: whether the last had any, or the launcher has.
     pub expects_requests: bool,
-    /// The longest request of a guest, once one has been needed.
-    most_bytes: Option<u64>,
+    /// The clients that have said that they need no more, until the protocol has been told.
+    pub finished: Vec<u64>,
 }
 
 /// Requests go into a memory file, which `ulimit -f` holds like any other.
@@ -67,7 +74,28 @@ fn file_limit() -> u64 {
 
 /// The launcher's requests are this process's own, or wait there within the same bound.
 fn launchers_allowance() -> Allowance {
-    Allowance { shared_bytes: read_ahead_bytes() as u64 / 2, most_bytes: u64::MAX }
+    Allowance { shared_bytes: read_ahead_bytes() as u64 / 2, standing_bytes: u64::MAX }
+}
+
+/// For one that has the desk's account to itself. It is held as a frame, by itself, and in the ranks' file.
+fn longest_request_bytes() -> u64 {
+    (system::free_memory_bytes() / CLIENT_REQUEST_PARTS).min((MAX_MESSAGE_BYTES - ASK_BYTES) as u64).min(file_limit())
+}
+
+/// What all guests together may have at a desk in requests, and again in replies.
+pub fn account_bytes() -> u64 {
+    (read_ahead_bytes() as u64).min(file_limit())
+}
+
+/// The most that a host holds for any number of clients, whose requests and replies have up to so many bytes.
+pub fn desk_bytes(request_bytes: u64, reply_bytes: u64) -> u64 {
+    let of_all = |bytes: u64| account_bytes().min((MAX_CLIENTS * REQUESTS_PER_CLIENT) as u64 * bytes);
+    let at_once = (launchers_allowance().shared_bytes / request_bytes.max(1)).clamp(1, REQUESTS_AT_ONCE as u64);
+    let standing_bytes = MAX_CLIENTS as u64 * STANDING_BYTES;
+    // Each is held by itself and as a frame. The requests of a pass are in the ranks' file too, and its replies may
+    // overfill the account.
+    let [requests, replies] = [of_all(request_bytes).max(request_bytes), of_all(reply_bytes) + at_once * reply_bytes];
+    2 * (requests + replies + standing_bytes) + at_once * request_bytes
 }
 
 impl Reception {
@@ -75,8 +103,24 @@ impl Reception {
         !self.guests.is_empty() || !self.tunnels.is_empty()
     }
 
-    fn is_full(&self) -> bool {
-        self.guests.len() + self.tunnels.len() >= MAX_CLIENTS
+    /// Finds a place for a connection that takes so many descriptors. A client's spare ones make way, the oldest first.
+    fn make_place(&mut self, client: u64, files: usize) -> bool {
+        loop {
+            let guests = self.guests.iter().map(|(token, guest)| (*token, guest.client));
+            let all = Vec::from_iter(guests.chain(self.tunnels.iter().map(|(token, it)| (*token, it.client))));
+            if all.iter().map(|(_, other)| *other).chain([client]).collect::<BTreeSet<_>>().len() > MAX_CLIENTS {
+                return false;
+            }
+            if self.guests.len() + 2 * self.tunnels.len() + files <= CLIENT_FILES {
+                return true;
+            }
+            let is_seated = |token| self.open.iter().any(|open| open.desk.is_seated(Link::Connection(token)));
+            let has_another = |owner| owner == client || all.iter().filter(|(_, other)| *other == owner).count() > 1;
+            let Some((spare, _)) = all.iter().find(|&&(token, owner)| !is_seated(token) && has_another(owner)) else {
+                return false;
+            };
+            (_, _) = (self.guests.remove(spare), self.tunnels.remove(spare));
+        }
     }
 
     fn next_token(&mut self) -> usize {
@@ -86,8 +130,12 @@ impl Reception {
 
     /// Says one thing, which a new socket takes at once, and hangs up.
     pub fn say_only(stream: TcpStream, word: &ToClient) {
+        Self::say_all(stream, std::slice::from_ref(word));
+    }
+
+    fn say_all(stream: TcpStream, words: &[ToClient]) {
         let mut connection = Connection::new(stream);
-        connection.queue(word);
+        words.iter().for_each(|word| connection.queue(word));
         let _ = connection.flush();
     }
 
@@ -100,19 +148,21 @@ impl Reception {
         now: Duration,
     ) -> io::Result<()> {
         stream.set_nonblocking(true)?;
-        if self.is_full() {
-            let why = format!("a host of the job has {MAX_CLIENTS} clients already, which is the most that it takes");
-            Self::say_only(stream, &ToClient::Refused(Error::new(ErrorKind::Limit, why)));
+        if !self.make_place(client, 1) {
+            Self::say_all(stream, &[ToClient::Run(self.run), ToClient::DeskIs(self.whereabouts), ToClient::Full]);
             return Ok(());
         }
         let (mut connection, token) = (Connection::new(mio::net::TcpStream::from_std(stream)), self.next_token());
         registry.register(&mut connection.stream, Token(token), BOTH_WAYS)?;
+        connection.queue(&ToClient::Run(self.run));
         connection.queue(&ToClient::Hosts(roster));
         let guest = Guest {
             connection,
             client,
             machine,
             heard: now,
+            is_sending: false,
+            run: self.run,
             whereabouts: None,
             roster: None,
             knows_desk_is_open: false,
@@ -124,18 +174,19 @@ impl Reception {
     /// Joins a client to the host of rank 0, where it proves the secret again.
     pub fn carry(
         &mut self,
-        stream: TcpStream,
+        (stream, client): (TcpStream, u64),
         dial: impl FnOnce(SocketAddr) -> io::Result<mio::net::TcpStream>,
         registry: &Registry,
         now: Duration,
     ) -> io::Result<()> {
-        let Some(address) = self.whereabouts.and_then(|desk| desk.address).filter(|_| !self.is_full()) else {
+        let Some(address) = self.whereabouts.and_then(|desk| desk.address).filter(|_| self.make_place(client, 2))
+        else {
             return Ok(());
         };
         stream.set_nonblocking(true)?;
         let (mut ends, token) = ([mio::net::TcpStream::from_std(stream), dial(address)?], self.next_token());
         ends.iter_mut().try_for_each(|end| registry.register(end, Token(token), BOTH_WAYS))?;
-        self.tunnels.insert(token, Tunnel::new(ends, now));
+        self.tunnels.insert(token, Tunnel::new(client, ends, now));
         Ok(())
     }
 
@@ -153,14 +204,22 @@ impl Reception {
             return;
         }
         let Some(guest) = self.guests.get_mut(&token) else { return };
-        let received = guest.connection.receive::<Ask>(self.most_bytes.unwrap_or(0) as usize + ASK_BYTES);
+        let (link, allowance) = (Link::Connection(token), Allowance::OF_GUEST);
+        let granted = self.open.as_ref().and_then(|open| open.desk.longest_grant(link)).unwrap_or(0);
+        let received = guest.connection.receive::<Ask>(granted.max(allowance.standing_bytes) as usize + ASK_BYTES);
         if received.has_life {
             guest.heard = now;
         }
+        if received.has_part {
+            guest.is_sending = true;
+            self.open.iter_mut().for_each(|open| open.desk.note_progress(link));
+        }
+        let has_finished = received.messages.iter().any(|ask| matches!(ask.wish, Wish::Finish(_)));
+        self.finished.extend(has_finished.then_some(guest.client));
         let mut offence = received.end.as_ref().filter(|error| is_nonsense(error)).map(ToString::to_string);
         let mut displaced = Vec::new();
         if let Some(open) = self.open.as_mut().filter(|_| guest.knows_desk_is_open) {
-            let (from, allowance) = ((guest.client, Link::Connection(token)), open.opening.allowance);
+            let from = (guest.client, link);
             let heard = received
                 .messages
                 .into_iter()
@@ -184,12 +243,18 @@ impl Reception {
         self.open.iter_mut().for_each(|open| open.desk.hang_up(Link::Connection(token), now));
     }
 
-    /// Call it once a beat.
-    pub fn beat(&mut self, timeout: Duration, now: Duration) {
+    /// Call it once a beat, and say whether the job is known to have no desk that a client could be at.
+    pub fn beat(&mut self, lacks_desk: bool, timeout: Duration, now: Duration) {
         self.tunnels.retain(|_, tunnel| tunnel.silence(now) <= timeout);
         let silent = self.guests.iter().filter(|(_, guest)| now - guest.heard > timeout).map(|(token, _)| *token);
         Vec::from_iter(silent).into_iter().for_each(|token| self.hang_up(token, now));
-        self.guests.values_mut().for_each(|guest| guest.connection.queue_beat());
+        for (&token, guest) in &mut self.guests {
+            let is_at_desk = self.open.iter().any(|open| open.desk.keeps_waiting(Link::Connection(token)));
+            if (std::mem::take(&mut guest.is_sending) || is_at_desk || lacks_desk) && guest.connection.has_sent_all() {
+                guest.connection.queue(&ToClient::Waits);
+            }
+            guest.connection.queue_beat();
+        }
     }
 
     pub fn tell_hosts(&mut self, roster: Roster) {
@@ -198,8 +263,9 @@ impl Reception {
     }
 
     /// Returns whether that is news.
-    pub fn note_whereabouts(&mut self, whereabouts: Option<Whereabouts>) -> bool {
-        std::mem::replace(&mut self.whereabouts, whereabouts) != whereabouts
+    pub fn note_whereabouts(&mut self, run: Option<Run>, whereabouts: Option<Whereabouts>) -> bool {
+        (std::mem::replace(&mut self.run, run), std::mem::replace(&mut self.whereabouts, whereabouts))
+            != (run, whereabouts)
     }
 
     /// Whether this machine's launcher has been heard since then.
@@ -213,10 +279,7 @@ impl Reception {
 
     /// Returns what the launcher is to be told, if it is a client.
     pub fn open(&mut self, desk: Desk, mut opening: Opening, reader: Option<u16>) -> Opening {
-        // A request is held as a frame, by itself, and in the ranks' file.
-        let room = || (system::free_memory_bytes() / CLIENT_REQUEST_PARTS).min((MAX_MESSAGE_BYTES - ASK_BYTES) as u64);
-        let most_bytes = *self.most_bytes.get_or_insert_with(|| room().min(file_limit()));
-        opening.allowance = Allowance { shared_bytes: CLIENT_SHARED_BYTES, most_bytes };
+        opening.allowance = Allowance::OF_GUEST;
         let own = Opening { allowance: launchers_allowance(), budgets: None, published: None, ..opening };
         self.open = Some(Box::new(OpenDesk { desk, opening, reader }));
         own
@@ -224,6 +287,9 @@ impl Reception {
 
     /// Returns whether it was open.
     pub fn close(&mut self) -> bool {
+        // Grants end with the desk, and what is on its way would take room beside the next one's.
+        let has_grant = |token| self.open.iter().any(|open| open.desk.longest_grant(Link::Connection(token)).is_some());
+        self.guests.retain(|token, _| !has_grant(*token));
         for guest in self.guests.values_mut() {
             if std::mem::take(&mut guest.knows_desk_is_open) {
                 guest.connection.queue(&ToClient::Closed);
@@ -248,9 +314,16 @@ impl Reception {
         }
     }
 
-    /// Lets the desk act on what it has heard.
-    pub fn tend(&mut self, now: Duration) {
-        self.open.iter_mut().for_each(|open| open.desk.tend(&self.refusals, now));
+    /// Lets the desk act on what it has heard, and on the directive's turn.
+    pub fn tend(&mut self, named: Turn, now: Duration) {
+        let Some(open) = &mut self.open else { return };
+        for link in open.desk.tend(&self.refusals, named, longest_request_bytes, now) {
+            let Link::Connection(token) = link else { continue };
+            // The kernel would otherwise keep what the client has not read.
+            let forget =
+                |guest: Guest| socket2::SockRef::from(&guest.connection.stream).set_linger(Some(Duration::ZERO));
+            let _ = self.guests.remove(&token).map(forget);
+        }
     }
 
     /// For a rank 0 that waits.
@@ -273,7 +346,7 @@ impl Reception {
         for (&token, guest) in &mut self.guests {
             loop {
                 let word = match guest.connection.flush() {
-                    Ok(true) => guest.next_word(token, self.whereabouts, self.open.as_deref_mut()),
+                    Ok(true) => guest.next_word(token, (self.run, self.whereabouts), self.open.as_deref_mut()),
                     Ok(false) => None,
                     Err(_) => break broken.push(token),
                 };
@@ -299,7 +372,15 @@ fn is_nonsense(error: &io::Error) -> bool {
 }
 
 impl Guest {
-    fn next_word(&mut self, token: usize, desk: Option<Whereabouts>, open: Option<&mut OpenDesk>) -> Option<ToClient> {
+    fn next_word(
+        &mut self,
+        token: usize,
+        (run, desk): (Option<Run>, Option<Whereabouts>),
+        open: Option<&mut OpenDesk>,
+    ) -> Option<ToClient> {
+        if std::mem::replace(&mut self.run, run) != run {
+            return Some(ToClient::Run(run));
+        }
         if let Some(roster) = self.roster.take() {
             return Some(ToClient::Hosts(Arc::unwrap_or_clone(roster)));
         }
@@ -308,7 +389,7 @@ impl Guest {
         }
         let open = open.filter(|open| open.reader == self.machine)?;
         if !std::mem::replace(&mut self.knows_desk_is_open, true) {
-            return Some(ToClient::Open(Box::new(open.opening.clone())));
+            return Some(ToClient::Open(Box::new(Opening { link: token as u64, ..open.opening.clone() })));
         }
         open.desk.next_word(Link::Connection(token))
     }

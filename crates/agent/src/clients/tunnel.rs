@@ -8,6 +8,7 @@ use mio::net::TcpStream;
 use crate::bounds::{CLIENT_CHUNK_BYTES, CLIENT_READS_AT_ONCE};
 
 pub struct Tunnel {
+    pub client: u64,
     pub ends: [TcpStream; 2],
     /// What has been read from each end, and not yet taken by the other.
     held: [Vec<u8>; 2],
@@ -16,8 +17,8 @@ pub struct Tunnel {
 }
 
 impl Tunnel {
-    pub fn new(ends: [TcpStream; 2], now: Duration) -> Self {
-        Self { ends, held: Default::default(), heard: [now; 2] }
+    pub fn new(client: u64, ends: [TcpStream; 2], now: Duration) -> Self {
+        Self { client, ends, held: Default::default(), heard: [now; 2] }
     }
 
     pub fn silence(&self, now: Duration) -> Duration {

@@ -8,7 +8,7 @@ use std::sync::mpsc::{Receiver, SyncSender, channel, sync_channel};
 use std::time::Instant;
 
 use hashferry_control::wire;
-use hashferry_protocol::{Ending, Layout, Setback, ToClient, Verdict, Whereabouts};
+use hashferry_protocol::{Ending, Layout, Run, Setback, ToClient, Verdict, Whereabouts};
 
 use super::child::Children;
 use super::inbox::{Message, watch_signals};
@@ -145,7 +145,7 @@ impl<'a> Supervisor<'a> {
     }
 
     #[inline(never)]
-    fn call(&mut self, desk: Option<Whereabouts>) -> io::Result<()> {
+    fn call(&mut self, desk: Option<Whereabouts>, run: Option<Run>) -> io::Result<()> {
         let Some(desk) = desk else {
             self.caller = None;
             self.hear_desk(Route::Caller, ToClient::Closed);
@@ -158,7 +158,7 @@ impl<'a> Supervisor<'a> {
             let proof = (site.secret.clone(), site.terms(), Some((site.machine, site.host_list().digest())));
             self.caller = Some(Caller::start(proof, site.directory(), hear)?);
         }
-        self.caller.iter().for_each(|caller| caller.hint(desk));
+        self.caller.iter().for_each(|caller| caller.hint(desk, run));
         Ok(())
     }
 
@@ -180,9 +180,6 @@ impl<'a> Supervisor<'a> {
     }
 
     fn send_requests(&mut self) {
-        while let Some(refusal) = self.client.refuse_oversized() {
-            (self.events)(refusal);
-        }
         // A restored rank 0 asks before it opens its desk, and reads its whole plan if there are none.
         self.client.news_for_closed_desks().into_iter().for_each(|any| self.order(&FromLauncher::HasRequests(any)));
         // A line of a job that grows takes many requests, and the stop's commit may need the next one's safe point.
@@ -255,7 +252,7 @@ impl<'a> Supervisor<'a> {
                 self.deadline = self.deadline.map(|_| Instant::now() + 2 * FAREWELL);
             }
             Message::Agent(place, ToLauncher::Desk(word)) => self.hear_desk(Route::Agent(place), word),
-            Message::Agent(_, ToLauncher::MustCall(desk)) => self.call(desk)?,
+            Message::Agent(_, ToLauncher::MustCall(desk, run)) => self.call(desk, run)?,
             Message::Called(number, Heard::Word(word)) if number == self.callers_made && self.caller.is_some() => {
                 self.hear_desk(Route::Caller, word)
             }

@@ -30,6 +30,8 @@ pub struct Received<T> {
     pub messages: Vec<T>,
     /// A sound chunk has come, if only a beat.
     pub has_life: bool,
+    /// One has brought a part of a message, and not its end.
+    pub has_part: bool,
     /// It has stopped so as not to hold up others. No new event will say that more is waiting.
     pub has_more: bool,
     /// Why nothing can follow these messages.
@@ -46,9 +48,13 @@ impl<Stream: Read + Write> Connection<Stream> {
         self.unsent.push_back(wire::encode(message));
     }
 
+    pub fn has_sent_all(&self) -> bool {
+        self.unsent.is_empty() && self.sending.is_empty()
+    }
+
     /// Bytes that wait to be sent show life as well.
     pub fn queue_beat(&mut self) {
-        if self.unsent.is_empty() && self.sending.is_empty() {
+        if self.has_sent_all() {
             self.sending.extend(self.chain.seal([]));
         }
     }
@@ -82,7 +88,8 @@ impl<Stream: Read + Write> Connection<Stream> {
 
     /// No message may be longer than `most_bytes`.
     pub fn receive<T: DeserializeOwned>(&mut self, most_bytes: usize) -> Received<T> {
-        let mut received = Received { messages: Vec::new(), has_life: false, has_more: true, end: None };
+        let mut received =
+            Received { messages: Vec::new(), has_life: false, has_part: false, has_more: true, end: None };
         let mut buffer = [0; CLIENT_CHUNK_BYTES];
         for _ in 0..CLIENT_READS_AT_ONCE {
             let taken = match self.stream.read(&mut buffer) {
@@ -99,7 +106,8 @@ impl<Stream: Read + Write> Connection<Stream> {
 
     /// For a socket that blocks, and brings only one.
     pub fn await_message<T: DeserializeOwned>(&mut self) -> io::Result<T> {
-        let mut received = Received { messages: Vec::new(), has_life: false, has_more: true, end: None };
+        let mut received =
+            Received { messages: Vec::new(), has_life: false, has_part: false, has_more: true, end: None };
         let mut buffer = [0; CLIENT_CHUNK_BYTES];
         while received.messages.is_empty() {
             match self.stream.read(&mut buffer)? {
@@ -117,6 +125,7 @@ impl<Stream: Read + Write> Connection<Stream> {
             let mut body = &body[..];
             while !body.is_empty() {
                 all.messages.extend(self.frames.take(&mut body, most)?);
+                all.has_part |= self.frames.partial_bytes() > 0;
             }
         }
         if self.open_bytes > SEAL_BYTES + CLIENT_CHUNK_BYTES {
@@ -130,7 +139,7 @@ impl<Stream: Read + Write> Connection<Stream> {
 mod tests {
     use std::os::unix::net::UnixStream;
 
-    use hashferry_protocol::{Allowance, Ask, Desk, Link, Refusals, ToClient, Wish};
+    use hashferry_protocol::{Allowance, Ask, Desk, Link, Refusals, ToClient, Turn, Wish};
 
     use super::*;
 
@@ -162,7 +171,7 @@ mod tests {
 
     #[test]
     fn every_flipped_bit_ends_the_connection_before_its_message() {
-        let ask = Ask { attempt: 3, oldest: 7, has_queued: false, wish: Wish::Request(7, vec![1; 20].into()) };
+        let ask = Ask { attempt: 3, oldest: 7, link: 1, holder: None, wish: Wish::Request(7, vec![1; 20].into()) };
         let whole = Chain::default().chunk(&wire::encode(&ask));
         assert_eq!(read::<Ask>(&whole).messages, [ask]);
         for bit in 0..8 * whole.len() {
@@ -185,8 +194,8 @@ mod tests {
     #[test]
     fn any_sealed_bytes_are_refused_or_read_back_the_same_and_upset_no_desk() {
         let mut rng = fastrand::Rng::with_seed(2);
-        let (mut desk, refusals) = (Desk::new(1, false, None), Refusals::default());
-        let (allowance, mut requests) = (Allowance { shared_bytes: 20, most_bytes: 40 }, 0);
+        let (mut desk, refusals) = (Desk::new(1, 60, false, None), Refusals::default());
+        let (allowance, mut requests) = (Allowance { shared_bytes: 50, standing_bytes: 20 }, 0);
         for _ in 0..200_000 {
             let body: Vec<u8> =
                 (0..rng.usize(..120)).map(|_| [0, 0, 1, 1, 2, 255, rng.u8(..)][rng.usize(..7)]).collect();
@@ -198,8 +207,9 @@ mod tests {
                 assert_eq!(postcard::from_bytes(&wire::encode(&ask)[4..]).as_ref(), Ok(&ask));
                 let client = rng.usize(..3);
                 let _ = desk.hear((client as u64, Link::Connection(client)), allowance, ask);
+                desk.tend(&refusals, Turn::Unknown, || 70, std::time::Duration::ZERO);
                 if let Some(hashferry_protocol::Shown::Requests(id, shown)) = desk.show(&refusals, 30) {
-                    assert!(shown.iter().all(|request| request.len() <= 40));
+                    assert!(shown.iter().all(|request| request.len() <= 70));
                     requests += 1;
                     desk.answer(id, Vec::new());
                 }

@@ -30,6 +30,9 @@ const SIGNED_GREETING_BYTES: usize = GREETING_BYTES + 32;
 const MARK: &[u8] = b"hashferry";
 const BLANK_GREETING: [u8; SIGNED_GREETING_BYTES] = [0; SIGNED_GREETING_BYTES];
 
+/// The answer to a wrong proof. It proves nothing either, so the dialler can tell a denial from a broken call.
+const DENIAL: [u8; SIGNED_GREETING_BYTES] = [u8::MAX; SIGNED_GREETING_BYTES];
+
 /// No machine has this number. A client dials it, since it need not know which host it calls.
 pub const ANY_MACHINE: u16 = u16::MAX;
 
@@ -147,6 +150,11 @@ impl Handshake {
         Self { is_padded: true, ..self }
     }
 
+    /// Whether a dialler has heard from an agent at all.
+    pub fn has_nonce(&self) -> bool {
+        self.other_nonce.is_some()
+    }
+
     /// What it means if a dialler hears no more.
     pub fn silence(&self) -> io::Error {
         self.greeting.map_or(io::ErrorKind::TimedOut.into(), |_| io::Error::from_raw_os_error(libc::EMSGSIZE))
@@ -221,7 +229,8 @@ impl Handshake {
         if self.greeting.is_none() {
             let Some(piece) = self.receive::<{ NONCE_BYTES + SIGNED_GREETING_BYTES }>(stream)? else { return Ok(None) };
             let (&other_nonce, signed) = piece.split_first_chunk().expect("the piece starts with a nonce");
-            let greeting = self.verify(endpoint, signed, other_nonce)?;
+            let greeting =
+                self.verify(endpoint, signed, other_nonce).inspect_err(|_| _ = self.send(stream, &DENIAL))?;
             self.send(stream, &self.sign(endpoint, greeting.from.machine, other_nonce))?;
             if !greeting.is_padded {
                 return Ok(Some(greeting));

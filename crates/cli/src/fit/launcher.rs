@@ -83,8 +83,13 @@ impl PackedJob {
         (self.sizer, self.payload)
     }
 
+    /// What the host of rank 0 holds for the clients of `--serve`. A request has its point and that of its build.
+    fn desk_bytes(&self) -> u64 {
+        hashferry_agent::desk_bytes(2 * self.point_bytes as u64, 8 * self.shape.numbers as u64 + EVALUATION_BYTES)
+    }
+
     /// For a host with so many of the job's agents.
-    pub(super) fn launcher_bytes(&self, agents: u32, machines: u32) -> u64 {
+    pub(super) fn launcher_bytes(&self, agents: u32, machines: u32, has_clients: bool) -> u64 {
         // Each has a few sums and a time as well.
         let answer_bytes = self.evaluations * 8 * (self.shape.numbers as u64 + 5);
         let in_agents =
@@ -97,7 +102,7 @@ impl PackedJob {
             if self.is_served { hashferry_agent::read_ahead_bytes().min(REPLIES_DUE * self.point_bytes) } else { 0 };
         answers * answer_bytes
             + self.evaluations * (EVALUATION_BYTES + self.shape.own_bytes as u64)
-            + COPIES_OF_READ_AHEAD * ahead_bytes as u64
+            + if has_clients { self.desk_bytes() } else { COPIES_OF_READ_AHEAD * ahead_bytes as u64 }
             + u64::from(payloads) * self.payload.len() as u64
     }
 }

@@ -73,7 +73,7 @@ impl Setting {
             Some((folder, free_bytes.saturating_add(commits.dir.as_deref().map_or(0, stored_bytes))))
         };
         let room = Room::measure([options.processes, machines, machines / hosts], copies, commits.dir.as_deref());
-        let launcher_bytes = job.launcher_bytes(machines / hosts, machines);
+        let launcher_bytes = job.launcher_bytes(machines / hosts, machines, cluster.is_served);
         let has_shelf_disk = hashferry_agent::shelf_folder(commits.dir.as_deref()).is_some();
         Self {
             launcher_bytes,

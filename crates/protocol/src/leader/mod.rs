@@ -2,6 +2,7 @@
 
 mod absences;
 mod attempt;
+mod clients;
 mod covers;
 mod going_back;
 mod holdups;
@@ -148,6 +149,7 @@ impl Leader {
     pub fn succeed(&mut self, last: &Directive, heard: Duration, away: Vec<u16>) {
         (self.directive.progress, self.directive.stake) = (last.progress, last.stake);
         self.directive.movers.clone_from(&last.movers);
+        self.directive.turn = last.turn;
         self.membership.predecessor = Some((last.leader, heard));
         (self.missed, self.directive.catch_up) = (away, last.catch_up.clone());
         if self.since - heard > self.config.lull() {
@@ -172,6 +174,7 @@ impl Leader {
         if self.directive.first_serial == 0 {
             self.directive.first_serial = serial;
         }
+        self.follow_clients(is_beat);
         self.turn_away_failed_joiners();
         if self.may_have_been_fenced(now, serial) || !self.screen(now) {
             return;

@@ -62,6 +62,9 @@ pub struct Directive {
     pub phase: Phase,
     /// Of that attempt, or else of the last.
     pub roles: crate::Roles,
+    /// What hosts with no history of their own tell clients.
+    pub served_run: Option<crate::Run>,
+    pub turn: crate::Turn,
     pub commits: Commits,
     /// The end of the job's list of files, until every member has it.
     pub list: ListTail,

@@ -1,11 +1,16 @@
 //! The side of the agent that runs rank 0: whose requests that is shown, and who gets each answer.
+//!
+//! All clients share one account, which holds so many bytes of requests and as many of replies. A request is granted its
+//! room in the order of the announcements. Rank 0 is shown nothing while the replies have filled theirs. A client that
+//! stalls gives up all of its room once another needs that, and sends its requests again when it wakes.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use super::{Allowance, Ask, Bytes, ToClient, Wish, total_bytes};
+use super::seat::{Announced, Seat};
+use super::{Allowance, Ask, Bytes, ToClient, Turn, Turns, Wish};
 use crate::Intake;
-use crate::bounds::{KEPT_REFUSALS, KEPT_REPLY_BYTES, REQUESTS_AT_ONCE, SEAT_GRACE};
+use crate::bounds::{KEPT_REFUSALS, MAX_CLIENTS, REQUESTS_AT_ONCE, SEAT_GRACE};
 use crate::mutation::Mutation;
 
 /// The way by which a client is heard.
@@ -40,73 +45,27 @@ pub enum Shown {
     End(Option<Intake>),
 }
 
-struct Seat {
-    client: u64,
-    /// Or else since when it has had none.
-    link: Result<Link, Duration>,
-    /// The id of the first reply. The requests' ids follow those of the replies.
-    oldest: u64,
-    /// They stay until the client has them, so that a broken link costs no work.
-    replies: VecDeque<Result<Bytes, String>>,
-    /// How many of them have gone out on this link.
-    delivered: usize,
-    requests: VecDeque<Bytes>,
-    /// When the desk was first tended after each of those had come.
-    arrivals: VecDeque<Duration>,
-    has_queued: bool,
-    knows_it_waits: bool,
-}
-
-impl Seat {
-    /// The id of its first request.
-    fn due(&self) -> u64 {
-        self.oldest + self.replies.len() as u64
-    }
-
-    fn let_go_before(&mut self, oldest: u64) {
-        let count = oldest.saturating_sub(self.oldest).try_into().unwrap_or(usize::MAX);
-        let replies = self.replies.drain(..self.replies.len().min(count)).len();
-        self.requests.drain(..self.requests.len().min(count - replies));
-        self.arrivals.drain(..self.arrivals.len().min(count - replies));
-        (self.oldest, self.delivered) = (self.oldest.max(oldest), self.delivered.saturating_sub(count));
-    }
-
-    /// Returns when the request came.
-    fn settle(&mut self, reply: Result<Bytes, String>) -> Option<Duration> {
-        self.replies.extend(self.requests.pop_front().map(|_| reply));
-        self.arrivals.pop_front()
-    }
-
-    /// A client that does not take its replies gets no more.
-    fn is_listening(&self) -> bool {
-        self.link.is_ok() && total_bytes(self.replies.iter().flatten()) < KEPT_REPLY_BYTES
-    }
-}
-
 pub struct Desk {
     attempt: u64,
+    account_bytes: u64,
     /// In the order in which they are served next.
     seats: VecDeque<Seat>,
+    /// Counts the announcements.
+    tickets: u64,
     /// The id that rank 0 answers next, and the client and the id that it stands for, and so on.
     shown: (u64, VecDeque<(u64, u64)>),
     /// The job ends when a client has finished.
     has_reader: bool,
     end: Option<Option<Intake>>,
     /// If it takes one client at a time.
-    turn: Option<Turn>,
-}
-
-struct Turn {
-    client: Option<u64>,
-    /// Until then, those that were waiting in an earlier attempt leave it for the client that had it.
-    is_kept_until: Duration,
+    turns: Option<Turns>,
 }
 
 impl Desk {
-    /// With `turn_kept_until`, it takes one client at a time.
-    pub fn new(attempt: u64, has_reader: bool, turn_kept_until: Option<Duration>) -> Self {
-        let turn = turn_kept_until.map(|is_kept_until| Turn { client: None, is_kept_until });
-        Self { attempt, seats: VecDeque::new(), shown: Default::default(), has_reader, end: None, turn }
+    pub fn new(attempt: u64, account_bytes: u64, has_reader: bool, turns: Option<Turns>) -> Self {
+        let account_bytes = if Mutation::KeepNoAccount.is_active() { u64::MAX } else { account_bytes };
+        let (seats, shown) = Default::default();
+        Self { attempt, account_bytes, seats, tickets: 0, shown, has_reader, end: None, turns }
     }
 
     /// A client has one link at a time, and the last words of an old one may come after the first of a new one. So this
@@ -119,86 +78,165 @@ impl Desk {
         allowance: Allowance,
         ask: Ask,
     ) -> Result<Option<Link>, &'static str> {
-        let Ask { attempt, oldest, has_queued, wish } = ask;
+        let Ask { attempt, oldest, holder, wish, .. } = ask;
         if attempt != self.attempt {
             return Ok(None);
         }
         if oldest >= 1 << 62 | 1 << 61 {
             return Err("an id is out of range");
         }
+        self.turns.iter_mut().for_each(|turns| turns.recall(holder));
         let place = self.seats.iter().position(|seat| seat.client == client).unwrap_or_else(|| {
-            let (link, (replies, requests, arrivals)) = (Ok(link), Default::default());
-            let knows_it_waits = has_queued;
-            self.seats.push_back(Seat {
-                client,
-                link,
-                oldest,
-                replies,
-                delivered: 0,
-                requests,
-                arrivals,
-                has_queued,
-                knows_it_waits,
-            });
+            if self.seats.len() >= MAX_CLIENTS {
+                let is_spare = |seat: &Seat| seat.link.is_err() && self.holder() != Some(seat.client);
+                self.seats.iter().position(is_spare).and_then(|place| self.seats.remove(place));
+            }
+            self.seats.push_back(Seat::new(client, link, oldest));
             self.seats.len() - 1
         });
         let seat = &mut self.seats[place];
-        let before = std::mem::replace(&mut seat.link, Ok(link));
-        if before != Ok(link) && !Mutation::DeliverOnce.is_active() {
-            seat.delivered = 0;
-        }
+        let old_link = seat.move_to(Ok(link));
         seat.let_go_before(oldest);
-        match wish {
-            Wish::Request(id, request)
-                if id == seat.due() + seat.requests.len() as u64 || Mutation::TakeRepeats.is_active() =>
-            {
-                if !allowance.admits((seat.replies.len() + seat.requests.len(), total_bytes(&seat.requests)), &request)
-                {
-                    return Err("it has sent more than it may");
-                }
-                seat.requests.push_back(request);
+        seat.note_progress();
+        let is_allowed = match wish {
+            Wish::Nothing => true,
+            Wish::Announce(id, bytes) => {
+                self.tickets += 1;
+                seat.take_announcement(id, Announced { ticket: self.tickets, bytes }, allowance)
             }
-            // It is here already, or was on its way when the link broke, and comes again in its turn.
-            Wish::Request(..) | Wish::Nothing => {}
-            Wish::Finish(intake) if self.has_reader => self.end = Some(intake),
-            Wish::Finish(_) => drop(self.seats.remove(place)),
-        }
-        Ok(before.ok().filter(|old| *old != link))
+            Wish::Request(id, request) => seat.take_request(id, request, allowance),
+            Wish::Finish(intake) => {
+                if self.has_reader {
+                    self.end = Some(intake)
+                } else {
+                    self.seats.remove(place);
+                }
+                true
+            }
+        };
+        if is_allowed { Ok(old_link) } else { Err("it has sent more than it may") }
+    }
+
+    fn seat(&self, link: Link) -> Option<&Seat> {
+        self.seats.iter().find(|seat| seat.link == Ok(link))
+    }
+
+    pub fn is_seated(&self, link: Link) -> bool {
+        self.seat(link).is_some()
+    }
+
+    /// The longest request that may come on a link by a grant, if any may.
+    pub fn longest_grant(&self, link: Link) -> Option<u64> {
+        self.seat(link)?.grants().max()
+    }
+
+    /// Whether this client's next reply is up to the job.
+    pub fn keeps_waiting(&self, link: Link) -> bool {
+        self.seat(link).is_some_and(Seat::waits_for_desk)
+    }
+
+    /// A further part of a request has come.
+    pub fn note_progress(&mut self, link: Link) {
+        self.seats.iter_mut().filter(|seat| seat.link == Ok(link)).for_each(Seat::note_progress);
     }
 
     pub fn hang_up(&mut self, link: Link, now: Duration) {
-        self.seats.iter_mut().filter(|seat| seat.link == Ok(link)).for_each(|seat| seat.link = Err(now));
+        self.seats.iter_mut().filter(|seat| seat.link == Ok(link)).for_each(|seat| _ = seat.move_to(Err(now)));
     }
 
-    /// Forgets clients that have not called again, passes the turn on, and replies to what needs no work.
-    pub fn tend(&mut self, refusals: &Refusals, now: Duration) {
-        self.seats.retain(|seat| seat.link.err().is_none_or(|since| now - since < SEAT_GRACE));
-        if let Some(turn) = &mut self.turn {
-            if turn.client.take_if(|client| self.seats.iter().all(|seat| seat.client != *client)).is_some() {
-                turn.is_kept_until = now;
-            }
-            let next = self.seats.iter().find(|seat| !seat.has_queued || now >= turn.is_kept_until);
-            turn.client = turn.client.or(next.map(|seat| seat.client));
+    /// Forgets clients that have not called again, passes the turn on, replies to what needs no work, and grants room.
+    /// Returns the links of the clients that have lost their seats, which must be closed.
+    ///
+    /// `named` is the directive's turn. A request that is longer than the account may have `most_bytes`.
+    pub fn tend(&mut self, refusals: &Refusals, named: Turn, most_bytes: impl Fn() -> u64, now: Duration) -> Vec<Link> {
+        let is_gone = |seat: &Seat| seat.link.is_err_and(|since| now - since >= SEAT_GRACE);
+        let mut lost = self.dismiss(|seat| is_gone(seat) || named == Turn::Finished(seat.client));
+        if let Some(turns) = &mut self.turns {
+            turns.tend(named, self.seats.iter().map(|seat| seat.client), now);
         }
         for seat in &mut self.seats {
-            seat.arrivals.resize(seat.requests.len(), now);
+            seat.tend(now);
             while let Some(cause) = refusals.cause(seat.due()).filter(|_| !seat.requests.is_empty()) {
                 seat.settle(Err(cause.clone()));
             }
         }
+        self.grant(&most_bytes);
+        if self.lacks_room(now) && !Mutation::WaitForStalled.is_active() {
+            lost.extend(self.dismiss(|seat| seat.has_stalled(now)));
+            self.grant(&most_bytes);
+        }
+        lost
     }
 
-    fn has_turn(&self, client: u64) -> bool {
-        self.turn.as_ref().is_none_or(|turn| turn.client == Some(client))
+    fn dismiss(&mut self, must_go: impl Fn(&Seat) -> bool) -> Vec<Link> {
+        let links = self.seats.iter().filter(|seat| must_go(seat)).filter_map(|seat| seat.link.ok()).collect();
+        self.seats.retain(|seat| !must_go(seat));
+        links
+    }
+
+    fn grant(&mut self, most_bytes: impl Fn() -> u64) {
+        loop {
+            let waiting = self.attended().filter_map(|(place, seat)| Some((place, seat.next_announced()?)));
+            let Some((place, Announced { bytes, .. })) = waiting.min_by_key(|(_, first)| first.ticket) else { return };
+            let others = self.seats.iter().enumerate().filter(|(other, _)| *other != place);
+            let held_bytes =
+                others.map(|(_, seat)| seat.request_charge()).sum::<u64>() + self.seats[place].request_bytes();
+            let seat = &mut self.seats[place];
+            if held_bytes.saturating_add(bytes) <= self.account_bytes {
+                seat.grant();
+            } else if held_bytes > 0 || !seat.requests.is_empty() || seat.grants().next().is_some() {
+                // One that is longer than the account waits until it has that to itself.
+                return;
+            } else {
+                match most_bytes() {
+                    most if bytes <= most => seat.grant(),
+                    most => seat.refuse_announced(format!(
+                        "its request has {bytes} bytes, and the host that runs rank 0 takes at most {most}"
+                    )),
+                }
+            }
+        }
+    }
+
+    fn has_room_for_replies(&self) -> bool {
+        self.seats.iter().map(Seat::reply_charge).sum::<u64>() <= self.account_bytes
+    }
+
+    /// Whether a client that has not stalled waits for room.
+    fn lacks_room(&self, now: Duration) -> bool {
+        let is_full = !self.has_room_for_replies();
+        let waits = |seat: &Seat| seat.next_announced().is_some() || (is_full && !seat.requests.is_empty());
+        self.attended().any(|(_, seat)| waits(seat) && !seat.has_stalled(now))
+    }
+
+    /// What the directive is to say, if the job takes one client at a time.
+    pub fn turn(&self) -> Option<Turn> {
+        self.turns.as_ref().map(|turns| turns.own)
+    }
+
+    fn holder(&self) -> Option<u64> {
+        self.turn()?.holder()
+    }
+
+    /// The seats that may get grants and passes, with their places.
+    fn attended(&self) -> impl Iterator<Item = (usize, &Seat)> {
+        let has_turn = |seat: &Seat| self.turns.as_ref().is_none_or(|turns| turns.serves(seat.client));
+        self.seats.iter().enumerate().filter(move |(_, seat)| seat.is_listening() && has_turn(seat))
     }
 
     fn served(&self) -> impl Iterator<Item = (usize, &Seat)> {
-        let is_served = |seat: &Seat| seat.is_listening() && self.has_turn(seat.client) && !seat.requests.is_empty();
-        self.seats.iter().enumerate().filter(move |(_, seat)| is_served(seat))
+        let has_room = self.has_room_for_replies();
+        self.attended().filter(move |(_, seat)| has_room && !seat.requests.is_empty())
     }
 
     pub fn has_requests(&self) -> bool {
         self.served().next().is_some()
+    }
+
+    /// Of the requests that are here or granted, and of the replies.
+    #[cfg(test)]
+    pub fn held_bytes(&self) -> [u64; 2] {
+        [Seat::request_bytes, Seat::reply_bytes].map(|bytes| self.seats.iter().map(bytes).sum())
     }
 
     /// For a rank 0 that waits, after [`tend`](Self::tend). Several requests have at most `most_bytes` together.
@@ -216,7 +254,7 @@ impl Desk {
         let (owners, requests): (VecDeque<_>, Vec<_>) = fitting.map(|(_, shown)| shown).unzip();
         // A refusal names the first, and must mean the same to the next desk.
         self.shown = (owners.front()?.1, owners);
-        if self.turn.is_none() {
+        if self.turns.is_none() {
             self.seats.rotate_left(first + 1);
         }
         Some(Shown::Requests(self.shown.0, requests))
@@ -231,17 +269,11 @@ impl Desk {
 
     /// The next thing to send on a link. Ask only while that has room.
     pub fn next_word(&mut self, link: Link) -> Option<ToClient> {
-        let place = self.seats.iter().position(|seat| seat.link == Ok(link))?;
-        let has_turn = self.has_turn(self.seats[place].client);
-        let seat = &mut self.seats[place];
-        if !has_turn && !std::mem::replace(&mut seat.knows_it_waits, true) {
-            return Some(ToClient::Busy);
+        let holder = self.holder();
+        let seat = self.seats.iter_mut().find(|seat| seat.link == Ok(link))?;
+        match holder.filter(|holder| seat.told_holder.replace(*holder) != Some(*holder)) {
+            Some(holder) => Some(ToClient::Turn { holder, is_own: holder == seat.client }),
+            None => seat.next_word(),
         }
-        let (id, reply) = (seat.oldest + seat.delivered as u64, seat.replies.get(seat.delivered)?.clone());
-        seat.delivered += 1;
-        if link == Link::Launcher {
-            seat.let_go_before(id + 1);
-        }
-        Some(ToClient::Reply(id, reply))
     }
 }

@@ -1,20 +1,28 @@
 //! How requests get from clients to rank 0, and answers back.
 //!
 //! A client keeps each request in its [`Backlog`] until it has the reply. The agent that runs rank 0 has a [`Desk`],
-//! which lasts for one attempt and keeps nothing that a client cannot send again.
+//! which lasts for one attempt and keeps nothing that a client cannot send again. Long requests wait at their
+//! clients until the desk has room for them.
 
 mod backlog;
 mod desk;
+mod pin;
+mod seat;
+mod turn;
 
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 pub use backlog::{Backlog, Session};
 pub use desk::{Desk, Link, Refusals, Shown};
 use hashferry_control::Budgets;
+pub use pin::{Pin, Run};
 use serde::{Deserialize, Serialize};
+pub use turn::{Turn, Turns};
 
+use crate::bounds::{GUEST_SHARED_BYTES, REQUESTS_PER_CLIENT, STANDING_BYTES};
 use crate::{Error, Event, Intake};
 
 /// A request or an answer. A client and a desk in one process share it.
@@ -30,21 +38,26 @@ pub struct Roles {
 }
 
 /// All that a client says to a desk.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Ask {
     /// The counter of the attempt whose [`Opening`] it answers.
     pub attempt: u64,
+    /// As that opening has it. What was granted on one link is not on the next.
+    pub link: u64,
     /// The id of its first request without a reply. Ids count up from a random one.
     pub oldest: u64,
-    /// It has been told to [wait](ToClient::Busy), and has had no reply since.
-    pub has_queued: bool,
+    /// The client that has the [turn](ToClient::Turn), as far as this one knows.
+    pub holder: Option<u64>,
     pub wish: Wish,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub enum Wish {
-    /// It only takes a seat, or lets go of replies.
+    /// It only takes a seat, lets go of replies, or shows that one is still arriving.
+    #[default]
     Nothing,
+    /// The id and the bytes of a request that needs a [grant](ToClient::Grant).
+    Announce(u64, u64),
     Request(u64, Bytes),
     /// It has all its replies. The reader says what it has read.
     Finish(Option<Intake>),
@@ -57,6 +70,12 @@ pub enum ToClient {
     Refused(Error),
     /// The job has stopped, or the client has broken the rules.
     End(Error),
+    /// The run that this host serves, if it knows. It comes before all that follows here.
+    Run(Option<Run>),
+    /// This host takes no more clients.
+    Full,
+    /// At each beat: the client's next reply is up to the job, and not to the way between them.
+    Waits,
     Hosts(Roster),
     /// `None` between attempts.
     DeskIs(Option<Whereabouts>),
@@ -64,8 +83,13 @@ pub enum ToClient {
     Open(Box<Opening>),
     /// It no longer does.
     Closed,
-    /// The job takes one client at a time, and another has it.
-    Busy,
+    /// The job takes one client at a time, and this is the one.
+    Turn {
+        holder: u64,
+        is_own: bool,
+    },
+    /// The client may send these requests. The desk has those before them.
+    Grant(Range<u64>),
     /// The answer to a request, or else what ran out.
     Reply(u64, Result<Bytes, String>),
     /// Something that rank 0 has told the user.
@@ -109,6 +133,8 @@ pub struct Whereabouts {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Opening {
     pub attempt: u64,
+    /// It tells the links to one desk apart.
+    pub link: u64,
     pub allowance: Allowance,
     /// The counter of the attempt that made the state which this one has resumed.
     pub origin: u64,
@@ -119,22 +145,22 @@ pub struct Opening {
     pub published: Option<Bytes>,
 }
 
-/// What a client may have at the desk.
+/// What a client may have at the desk, or announce to it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Allowance {
     /// Of all its requests together, if there are several.
     pub shared_bytes: u64,
-    /// Of one alone.
-    pub most_bytes: u64,
+    /// Up to this, they need no grant.
+    pub standing_bytes: u64,
 }
 
 impl Allowance {
+    /// For a client on a connection.
+    pub const OF_GUEST: Self = Self { shared_bytes: GUEST_SHARED_BYTES, standing_bytes: STANDING_BYTES };
+
     /// Whether a request may follow so many others, which have no reply yet or none that the client has let go of.
-    fn admits(self, (count, held_bytes): (usize, u64), request: &[u8]) -> bool {
-        let bytes = request.len() as u64;
-        count < crate::bounds::REQUESTS_PER_CLIENT
-            && bytes <= self.most_bytes
-            && (held_bytes == 0 || held_bytes + bytes <= self.shared_bytes)
+    fn admits(self, (count, held_bytes): (usize, u64), bytes: u64) -> bool {
+        count < REQUESTS_PER_CLIENT && (held_bytes == 0 || held_bytes.saturating_add(bytes) <= self.shared_bytes)
     }
 }
 

@@ -1,5 +1,8 @@
 //! Real backlogs and desks beside the agents, on links that break. Rank 0 answers only while its attempt could commit.
 
+mod crowds;
+mod two_runs;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
@@ -9,11 +12,14 @@ use hashferry_store::Epoch;
 use super::rules::running;
 use super::world::{Checked, TIMEOUT, World, millis};
 use crate::mutation::{Mutation, plant};
-use crate::{Allowance, Ask, Backlog, Bytes, Desk, Link, Opening, Refusals, Session, Shown, ToClient};
+use crate::{Allowance, Ask, Backlog, Bytes, Desk, Link, Opening, Refusals, Session, Shown, ToClient, Turns, Wish};
 
 const CLIENTS: u8 = 3;
 const REQUESTS: u8 = 7;
-const ALLOWANCE: Allowance = Allowance { shared_bytes: 6, most_bytes: 2 };
+
+/// Requests have two bytes, so only a client's first needs no grant.
+const ALLOWANCE: Allowance = Allowance { shared_bytes: 6, standing_bytes: 2 };
+const ACCOUNT_BYTES: u64 = 12;
 
 /// Each request is its client and its number. This one outgrows the budget whenever it is shown first.
 const TOO_LARGE: [u8; 2] = [1, 3];
@@ -37,6 +43,8 @@ struct Client {
     /// One that it has closed, and whose last words may still arrive.
     old_wire: Option<Wire>,
     replies: u8,
+    /// It makes no call.
+    is_away: bool,
 }
 
 struct Host {
@@ -51,6 +59,7 @@ struct Service {
     world: World,
     rng: Rng,
     takes_turns: bool,
+    turn_timeout: Duration,
     /// One link in so many breaks at each tick.
     breaks: u32,
     clients: Vec<Client>,
@@ -96,10 +105,22 @@ impl Service {
             let mut backlog = Backlog::new(rng.u64(..));
             (0..REQUESTS).for_each(|request| backlog.push(vec![number, request]));
             backlog.close(None);
-            Client { backlog, wire: None, old_wire: None, replies: 0 }
+            Client { backlog, wire: None, old_wire: None, replies: 0, is_away: false }
         };
         let (clients, (hosts, refusals, served)) = ((0..CLIENTS).map(client).collect(), Default::default());
-        Self { world, rng, takes_turns, breaks, clients, hosts, refusals, links: 0, steps: 0, served }
+        Self {
+            world,
+            rng,
+            takes_turns,
+            turn_timeout: TIMEOUT,
+            breaks,
+            clients,
+            hosts,
+            refusals,
+            links: 0,
+            steps: 0,
+            served,
+        }
     }
 
     fn run_ranks(&mut self, machine: u16) {
@@ -110,8 +131,10 @@ impl Service {
         else {
             return drop(self.hosts.remove(&machine));
         };
+        let named = self.world.agent(machine).expect("it runs").node.turn();
         if self.hosts.get(&machine).is_none_or(|host| host.epoch != epoch) {
-            let desk = Desk::new(epoch.counter, false, self.takes_turns.then_some(now + TIMEOUT));
+            let turns = self.takes_turns.then(|| Turns::new(named, self.turn_timeout, now));
+            let desk = Desk::new(epoch.counter, ACCOUNT_BYTES, false, turns);
             self.hosts.insert(machine, Host { epoch, desk, pass: None, has_failed: false });
         }
         let Some(host) = self.hosts.get_mut(&machine).filter(|host| paused_until <= now && !host.has_failed) else {
@@ -122,7 +145,10 @@ impl Service {
             shared.for_each(|(id, request)| _ = host.desk.answer(id, answer_to(&request)));
             self.steps += 1;
         }
-        host.desk.tend(&self.refusals, now);
+        for link in host.desk.tend(&self.refusals, named, || 2, now) {
+            self.clients.iter_mut().for_each(|client| _ = client.wire.take_if(|wire| wire.link == link));
+        }
+        self.world.view(machine).into_iter().for_each(|view| view.turn = host.desk.turn());
         if host.pass.is_none()
             && let Some(Shown::Requests(id, requests)) = host.desk.show(&self.refusals, 12)
         {
@@ -142,8 +168,9 @@ impl Service {
         let is_open = |(machine, epoch): (u16, Epoch)| self.hosts.get(&machine).is_some_and(|host| host.epoch == epoch);
         // It hears of a later attempt from the other hosts.
         let newest = self.hosts.iter().map(|(machine, host)| (*machine, host.epoch)).max_by_key(|(_, epoch)| *epoch);
-        let is_broken =
-            |wire: &mut Wire| !is_open(wire.desk) || Some(wire.desk) != newest || self.rng.u32(..self.breaks) == 1;
+        let is_broken = |wire: &mut Wire| {
+            !is_open(wire.desk) || Some(wire.desk) != newest || client.is_away || self.rng.u32(..self.breaks) == 1
+        };
         let ended = match client.wire.take_if(is_broken) {
             Some(wire) => client.old_wire.replace(wire),
             None => client.old_wire.take_if(|_| self.rng.u8(..4) == 0),
@@ -153,11 +180,13 @@ impl Service {
         {
             for ask in up {
                 let displaced = desk.hear((number.into(), link), ALLOWANCE, ask)?;
-                client.wire.take_if(|wire| Some(wire.link) == displaced);
+                for wire in [&mut client.wire, &mut client.old_wire] {
+                    wire.take_if(|wire| Some(wire.link) == displaced);
+                }
             }
             desk.hang_up(link, now);
         }
-        let Some(desk) = newest else { return Ok(()) };
+        let Some(desk) = newest.filter(|_| !client.is_away) else { return Ok(()) };
         let wire = client.wire.get_or_insert_with(|| {
             self.links += 1;
             let session =
@@ -165,15 +194,20 @@ impl Service {
             Wire { link: Link::Connection(self.links), desk, session, up: VecDeque::new(), down: VecDeque::new() }
         });
         wire.up.extend(std::iter::from_fn(|| client.backlog.next_ask(&mut wire.session)));
+        let node = self.world.agent(desk.0).map(|agent| &mut agent.node);
         let desk = &mut self.hosts.get_mut(&desk.0).expect("it is open").desk;
         wire.down.extend(std::iter::from_fn(|| desk.next_word(wire.link)));
         if let Some(ask) = self.rng.bool().then(|| wire.up.pop_front()).flatten() {
+            if let (Wish::Finish(_), Some(node)) = (&ask.wish, node) {
+                node.note_finished_client(number.into());
+            }
             let displaced = desk.hear((number.into(), wire.link), ALLOWANCE, ask)?;
             client.old_wire.take_if(|old| Some(old.link) == displaced);
             self.steps += 1;
         }
         match self.rng.bool().then(|| wire.down.pop_front()).flatten() {
-            Some(ToClient::Busy) => _ = client.backlog.note_busy(),
+            Some(ToClient::Turn { holder, .. }) => client.backlog.holder = Some(holder),
+            Some(ToClient::Grant(ids)) => wire.session.note_grant(ids),
             Some(ToClient::Reply(id, reply)) if client.backlog.settle(id, 2).is_some() => {
                 let request = [number, client.replies];
                 if reply.as_deref().ok() != (request != TOO_LARGE).then(|| answer_to(&request)).as_ref() {
@@ -200,11 +234,15 @@ impl Service {
             if self.world.now - last_reply > Duration::from_secs(8) {
                 return Err(format!("no reply follows the first {replies}: {:?}", self.world.endings));
             }
-            self.world.wait(millis(5))?;
-            self.world.all().for_each(|machine| self.run_ranks(machine));
-            (0..CLIENTS).try_for_each(|number| self.run_client(number))?;
+            self.tick()?;
         }
         Ok(false)
+    }
+
+    fn tick(&mut self) -> Checked {
+        self.world.wait(millis(5))?;
+        self.world.all().for_each(|machine| self.run_ranks(machine));
+        (0..CLIENTS).try_for_each(|number| self.run_client(number))
     }
 }
 
@@ -263,10 +301,85 @@ fn a_client_keeps_its_turn_through_restarts_and_broken_links() {
     }
 }
 
+impl Service {
+    /// Client 0 has the turn and a reply, and the others have yet to call.
+    fn with_a_holder(seed: u64) -> Self {
+        let mut service = Self::new(seed, true, 1);
+        service.clients[1..].iter_mut().for_each(|client| client.is_away = true);
+        while service.clients[0].replies == 0 {
+            service.run(service.steps + 1).unwrap();
+        }
+        service.clients.iter_mut().for_each(|client| client.is_away = !client.is_away);
+        service
+    }
+
+    /// Returns how long it took until rank 0 was shown another client's request, unless that is over `most`.
+    fn await_other(&mut self, most: Duration) -> Option<Duration> {
+        let start = self.world.now;
+        while self.served == [0] && self.world.now - start < most {
+            self.tick().unwrap();
+        }
+        (self.served != [0]).then(|| self.world.now - start)
+    }
+
+    fn await_new_desk(&mut self) {
+        let newest = |service: &Self| service.hosts.values().map(|host| host.epoch).max();
+        let old = newest(self);
+        while newest(self) <= old {
+            self.tick().unwrap();
+        }
+    }
+}
+
+/// The newcomers reach the next desk first.
+fn keeps_turn_from_newcomers(seed: u64) -> bool {
+    let mut service = Service::with_a_holder(seed);
+    service.clients.iter_mut().for_each(|client| client.is_away = true);
+    service.world.destroy(seed as u16 % 2);
+    service.await_new_desk();
+    service.clients[1..].iter_mut().for_each(|client| client.is_away = false);
+    service.await_other(TIMEOUT / 2);
+    service.clients[0].is_away = false;
+    service.run(usize::MAX).unwrap() && service.served.len() == usize::from(CLIENTS)
+}
+
+#[test]
+fn a_fault_gives_no_newcomer_the_turn() {
+    assert!((0..6).all(keeps_turn_from_newcomers));
+    plant(Some(Mutation::ForgetTurn));
+    let is_caught = !keeps_turn_from_newcomers(0);
+    plant(None);
+    assert!(is_caught);
+}
+
+#[test]
+fn the_turn_passes_at_once_if_its_holder_has_told_any_host_that_it_has_ended() {
+    for witness in 1..5 {
+        let mut service = Service::with_a_holder(witness.into());
+        service.turn_timeout = 100 * TIMEOUT;
+        service.world.destroy(0);
+        service.world.agent(witness).unwrap().node.note_finished_client(0);
+        service.await_new_desk();
+        assert!(service.await_other(millis(500)).is_some(), "{witness}");
+    }
+}
+
+#[test]
+fn restarts_do_not_begin_the_wait_for_an_absent_holder_anew() {
+    let mut service = Service::with_a_holder(1);
+    service.turn_timeout = Duration::from_secs(6);
+    let waits = (0..3).map(|_| {
+        service.world.kill_rank(2);
+        service.await_new_desk();
+        service.await_other(millis(2500))
+    });
+    assert!(matches!(Vec::from_iter(waits)[..], [None, None, Some(_)]));
+}
+
 #[test]
 fn a_client_that_takes_no_replies_gets_one_pass_and_holds_up_nobody() {
-    let (mut desk, refusals, mut passes) = (Desk::new(0, false, None), Refusals::default(), [0; 2]);
-    let opening = Opening { allowance: Allowance { shared_bytes: 99, most_bytes: 1 }, ..Opening::default() };
+    let (mut desk, refusals, mut passes) = (Desk::new(0, 1 << 20, false, None), Refusals::default(), [0; 2]);
+    let opening = Opening { allowance: Allowance { shared_bytes: 99, standing_bytes: 99 }, ..Opening::default() };
     let mut clients = [0, 1].map(|number| {
         let mut backlog = Backlog::new(u64::from(number) << 60);
         (0..100).for_each(|_| backlog.push(vec![number]));
@@ -290,7 +403,7 @@ fn a_client_that_takes_no_replies_gets_one_pass_and_holds_up_nobody() {
 
 #[test]
 fn late_words_on_an_old_link_close_the_new_one() {
-    let (mut desk, backlog) = (Desk::new(0, false, None), Backlog::new(0));
+    let (mut desk, backlog) = (Desk::new(0, 0, false, None), Backlog::new(0));
     let mut hear = |link| {
         let ask = backlog.next_ask(&mut Session::new(&Opening::default())).unwrap();
         desk.hear((1, Link::Connection(link)), ALLOWANCE, ask).unwrap()

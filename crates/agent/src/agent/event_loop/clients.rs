@@ -3,10 +3,10 @@
 use std::net::TcpStream;
 use std::time::Duration;
 
-use hashferry_protocol::{Desk, Link, Roles, Shown, ToClient, Whereabouts};
+use hashferry_protocol::{Desk, Link, Roles, Shown, ToClient, Turns, Whereabouts};
 
 use super::Agent;
-use crate::clients::Reception;
+use crate::clients::{Reception, account_bytes};
 use crate::launcher_messages::ToLauncher;
 use crate::net::{Greeting, Purpose};
 use crate::ranks::News;
@@ -39,7 +39,8 @@ impl Agent<'_> {
         let refusal = refusals.into_iter().find(|(holds, _)| *holds && !is_launcher);
         let _ = match (greeting.purpose, refusal) {
             (Purpose::Through, None) => {
-                self.reception.carry(stream, |desk| self.endpoint.begin_plain_call(desk), registry, now)
+                let dial = |desk| self.endpoint.begin_plain_call(desk);
+                self.reception.carry((stream, greeting.from.life), dial, registry, now)
             }
             (Purpose::Through, Some(_)) => Ok(()),
             (_, Some((_, why))) => {
@@ -82,8 +83,9 @@ impl Agent<'_> {
 
     fn open_desk(&mut self, now: Duration) {
         let (Some(attempt), reader) = (&self.attempt, self.reader()) else { return };
-        let turn_kept_until = (self.config.rebuild == Rebuild::WithRecap).then(|| now + self.config.timeout);
-        let desk = Desk::new(attempt.epoch.counter, reader.is_some(), turn_kept_until);
+        let takes_turns = self.config.rebuild == Rebuild::WithRecap && reader.is_none();
+        let turns = takes_turns.then(|| Turns::new(self.node.turn(), self.config.timeout, now));
+        let desk = Desk::new(attempt.epoch.counter, account_bytes(), reader.is_some(), turns);
         let is_own = reader == Some(self.config.machine);
         // Its own launcher may still be on a connection, from when rank 0 ran elsewhere.
         let guest = if is_own { Some(crate::net::ANY_MACHINE) } else { reader };
@@ -114,35 +116,47 @@ impl Agent<'_> {
         self.reception.flush(now);
     }
 
-    /// Tells clients where rank 0 runs, and the leader whether the reader calls.
+    pub(super) fn beat_for_clients(&mut self, now: Duration) {
+        let is_yet_to_open = self.node.directive().roles.desk == self.config.machine && !self.reception.is_open();
+        self.reception.beat(self.node.is_interrupted() || is_yet_to_open, self.config.timeout, now);
+    }
+
+    /// Tells clients where rank 0 runs, and the leader whose turn it is and whether the reader calls.
     pub(super) fn follow_roles(&mut self, now: Duration) {
         if !self.fixtures.site.takes_requests {
             return;
         }
-        let (directive, me) = (self.node.directive(), self.config.machine);
+        self.reception.finished.drain(..).for_each(|client| self.node.note_finished_client(client));
+        let (directive, me, run) = (self.node.directive(), self.config.machine, self.node.served_run());
         let (epoch, Roles { desk, reader }) = (directive.epoch, directive.roles);
         let address = self.endpoint.directory.address(desk);
         let whereabouts = epoch.map(|epoch| Whereabouts { attempt: epoch.counter, machine: desk, address });
-        let is_new_attempt = self.reception.note_whereabouts(whereabouts) && epoch.is_some();
+        let is_new_attempt = self.reception.note_whereabouts(run, whereabouts) && epoch.is_some();
         // By now it knows the addresses of those that have joined.
         if is_new_attempt && self.config.changes.count > 0 {
             self.tell_clients_of_hosts();
         }
         if is_new_attempt && self.config.has_reader {
-            let _ = self.fixtures.outbox.send(ToLauncher::MustCall(whereabouts.filter(|_| reader == me && desk != me)));
+            let elsewhere = whereabouts.filter(|_| reader == me && desk != me);
+            let _ = self.fixtures.outbox.send(ToLauncher::MustCall(elsewhere, run));
         }
         let is_remote = self.config.has_reader && desk == me && reader != me;
         let lacks_reader = is_remote && !self.reception.has_heard(reader, now.saturating_sub(3 * self.config.beat()));
-        epoch
-            .and_then(|epoch| self.node.crew(epoch))
-            .filter(|view| view.lacks_reader != lacks_reader)
-            .into_iter()
-            .for_each(|view| view.lacks_reader = lacks_reader);
+        if let Some(view) = epoch.and_then(|epoch| self.node.crew(epoch)) {
+            view.lacks_reader = lacks_reader;
+        }
     }
 
     /// Gives a rank 0 that waits what the desk has. Returns whether there is something new to report.
     pub(super) fn show_requests(&mut self, now: Duration) -> bool {
-        self.reception.tend(now);
+        self.reception.tend(self.node.turn(), now);
+        let turn = self.reception.desk().and_then(|desk| desk.turn());
+        let view = self.attempt.as_ref().and_then(|attempt| self.node.crew(attempt.epoch));
+        let has_turn_passed = view.is_some_and(|view| std::mem::replace(&mut view.turn, turn) != turn);
+        self.show_to_rank_0() || has_turn_passed
+    }
+
+    fn show_to_rank_0(&mut self) -> bool {
         // A line of a job that grows takes many requests, and the stop's commit may need the next one's safe point.
         let is_held =
             self.fixtures.is_stopping && !(self.config.rebuild == Rebuild::WithRecap && self.reception.has_requests());
