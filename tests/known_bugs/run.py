@@ -23,7 +23,6 @@ RACES = {
     "a_job_that_is_hit_often_gives_up",
     "prediction_refuses_a_job_that_would_fit",
     "resumed_rank_passes_the_least_budget",
-    "the_leader_grows_with_the_machines",
 }
 # These take over half a minute, or a gigabyte of memory.
 SLOW = {
@@ -32,7 +31,6 @@ SLOW = {
     "a_job_that_is_hit_often_gives_up",
     "build_is_not_saved_on_a_small_disk",
     "minimize_doubts_a_true_minimum",
-    "the_leader_grows_with_the_machines",
 }
 
 

@@ -89,7 +89,8 @@ impl Credit {
     ///
     /// If what may wait is too little to go round, all share one half, and the other goes to the routers' usual partners.
     pub fn fitted(processes: u32, routers: u32, room_bytes: u64) -> Self {
-        let router_bytes = waiting_bytes(room_bytes) / u64::from(routers);
+        // Credit counts a frame's bytes, and keeping a small one takes up to a quarter more.
+        let router_bytes = waiting_bytes(room_bytes) * 4 / 5 / u64::from(routers);
         let each_bytes = (router_bytes / u64::from(processes)).min(credit_bytes(processes).into()) as u32;
         if each_bytes >= LEAST_CREDIT_BYTES {
             return Self::even(each_bytes);
@@ -127,6 +128,11 @@ pub const SHEAF_BYTES: usize = if cfg!(test) { 180 } else { 16 << 10 };
 /// pieces. That covers an exchange among 16 ranks, and takes about 100 KiB.
 pub const USED_MAIL: usize = 256;
 pub const USED_MAIL_PIECES: usize = 4;
+
+/// Further early pieces are packed if they have no more bytes than this. A larger one's record adds an eighth at most.
+pub const PACKED_PIECE_BYTES: usize = 1 << 10;
+/// A block of those. It is small, since each pair of ranks may have one that is nearly empty.
+pub const PACKED_BLOCK_BYTES: usize = PACKED_PIECE_BYTES + size_of::<u16>();
 
 /// A router returns its free pages once its ranks have taken back more than this of what they set aside for it.
 pub const UNRETURNED_KIB: u32 = 512;

@@ -335,7 +335,7 @@ impl Frames {
             self.give_credit(outlets, frame.from, frame.bytes());
             true
         });
-        let mail = std::mem::take(&mut self.mail[port]).into_values().flat_map(|mail| mail.pieces);
+        let mail = std::mem::take(&mut self.mail[port]).into_values().flat_map(|mut mail| mail.pieces.drain());
         let queued: Vec<_> = std::iter::from_fn(|| outlets.to_ranks[port].pop()).collect();
         mail.chain(queued).for_each(|record| self.note_taken(outlets, &record));
         Vec::from_iter(self.grants.asks.keys().copied()).into_iter().for_each(|sender| self.answer(outlets, sender));

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::io;
 
 use super::landing::{Landing, Offer};
+use super::pieces::Pieces;
 use super::sheaves::SmallFrame;
 use super::{Outlets, Record};
 use crate::limits::SHEAF_BYTES;
@@ -13,7 +14,7 @@ use crate::wire::{FRAME_HEADER_BYTES, Head, Kind, malformed};
 #[derive(Default)]
 pub(super) struct Mail {
     pub wishes: VecDeque<Wish>,
-    pub pieces: VecDeque<Record>,
+    pub pieces: Pieces,
 }
 
 pub(super) struct Wish {

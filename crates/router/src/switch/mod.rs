@@ -8,6 +8,7 @@ mod landing;
 mod mail;
 mod outgoing;
 mod parking;
+mod pieces;
 mod queue;
 mod record;
 mod sheaves;

@@ -9,6 +9,7 @@ use std::io;
 use std::sync::{Arc, Weak};
 
 use super::Record;
+use super::pieces::Pieces;
 use crate::shared::{LentBytes, Receipt, Stretch};
 use crate::wire::{Head, Kind, Terms, take};
 
@@ -35,10 +36,9 @@ impl Parking {
     }
 
     /// Parks what it can of one sender's pieces, of which the first starts a frame. Returns how many bytes that was.
-    pub fn park(&mut self, pieces: &mut VecDeque<Record>) -> io::Result<u32> {
+    pub fn park(&mut self, pieces: &mut Pieces) -> io::Result<u32> {
         let (mut parked_bytes, mut is_of_replay) = (0, None);
-        for _ in 0..pieces.len() {
-            let piece = pieces.pop_front().expect("each is put back");
+        for piece in pieces.drain() {
             let may_park = is_of_replay == Some(true) && !piece.is_parked && self.has_room();
             is_of_replay = is_of_replay.or_else(|| Some(piece.body().starts_with(&self.terms)));
             is_of_replay.take_if(|_| piece.head().kind() == Some(Kind::LastPiece));
@@ -47,7 +47,7 @@ impl Parking {
         Ok(parked_bytes)
     }
 
-    fn park_one(&mut self, piece: &Record, pieces: &mut VecDeque<Record>) -> io::Result<u32> {
+    fn park_one(&mut self, piece: &Record, pieces: &mut Pieces) -> io::Result<u32> {
         let (whole, mut rest) = (piece.head(), piece.body());
         let head = |bytes: usize, is_end: bool| {
             let kind = whole.kind().filter(|_| is_end).unwrap_or(Kind::Piece);
@@ -64,7 +64,9 @@ impl Parking {
                 self.gifts.pop_front();
             }
         }
-        pieces.extend((!rest.is_empty()).then(|| Record::copied(head(rest.len(), true), rest)));
+        if !rest.is_empty() {
+            pieces.push_back(Record::copied(head(rest.len(), true), rest));
+        }
         Ok((whole.bytes - rest.len() as u64) as u32)
     }
 }

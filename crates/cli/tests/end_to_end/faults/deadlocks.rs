@@ -117,16 +117,10 @@ fn the_frames_for_late_ranks_fit_a_host_that_has_no_32_kib_for_each_sender() {
     send_to_late_ranks(name, (96, 8, 200), SMALL_HOST_KIB, 50);
 }
 
-/// Credit counts a frame's bytes, and not the 130 or so that a router needs to keep it.
+/// Credit counts a frame's bytes, and not the 130 or so that a record of its own would add.
 #[test]
-#[should_panic = "the agent holds"]
-fn known_issue_tiny_frames_for_late_ranks_fit_it_too() {
-    send_to_late_ranks(
-        "deadlocks::known_issue_tiny_frames_for_late_ranks_fit_it_too",
-        (96, 4, 16),
-        SMALL_HOST_KIB,
-        600,
-    );
+fn tiny_frames_for_late_ranks_fit_it_too() {
+    send_to_late_ranks("deadlocks::tiny_frames_for_late_ranks_fit_it_too", (96, 4, 16), SMALL_HOST_KIB, 50);
 }
 
 fn send_to_a_late_rank(test: &str, host_kib: u64, looks: u32) {
