@@ -5,7 +5,8 @@
 #   sbatch --nodes=32 --time=4:00:00 hashferry.sbatch run -n 512 -- ./solver input.dat
 #
 # Two minutes before the time limit the job commits and goes back in the queue. It may resume on other nodes, so its
-# state is on shared storage: in $HASHFERRY_DIR, or else in hashferry-JOBID beside the log.
+# state is on shared storage: in $HASHFERRY_DIR, or else in hashferry-JOBID beside the log. The replies to --points
+# gather in hashferry-JOBID.replies, and move to the job's output after the last allocation.
 #
 #SBATCH --job-name=hashferry
 #SBATCH --ntasks-per-node=1
@@ -64,8 +65,25 @@ is_stuck_in_points() {
 has_finished_points() {
     local now
     now=$(seen)
-    [[ $1 == solve && " $*" == *' --points'* && $now == *'"state":"finished"'* && $now != "$seen_before" ]]
+    [[ $replies && $now == *'"state":"finished"'* && $now != "$seen_before" ]]
 }
+
+# Each launch prints all replies from its `ready` line on, and so does a host that stands in for the first. They have no
+# numbers, so only the last of those runs may reach the output, to which Slurm appends.
+print_replies() {
+    [[ $replies ]] || return 0
+    local start
+    start=$(grep -abo '{"ready":true' "$replies" | tail -n 1 | cut -d: -f1) || start=0
+    tail -c "+$((start + 1))" "$replies"
+    rm "$replies"
+}
+
+replies=
+exec 3>&1
+if [[ ${1-} == solve && " $*" == *' --points'* ]]; then
+    replies=$SLURM_SUBMIT_DIR/hashferry-$SLURM_JOB_ID.replies
+    exec 3> "$replies"
+fi
 
 saved_before=$(saved)
 seen_before=$(seen)
@@ -75,15 +93,16 @@ seen_before=$(seen)
 # on only the variables that sbatch was told to export.
 status=0
 srun --ntasks-per-node=1 --whole --cpu-bind=none --no-kill --kill-on-bad-exit=0 --wait=0 --export=ALL \
-    "$hashferry" "${1:?give a command: solve or run}" --dir "$dir" --shared-storage "${@:2}" || status=$?
+    "$hashferry" "${1:?give a command: solve or run}" --dir "$dir" --shared-storage "${@:2}" >&3 3>&- || status=$?
+exec 3>&-
 
 # srun gives the highest status of its tasks, so one that left early hides what became of those that took over. If they
 # have finished, the next allocation only prints the result.
 if ((status != 75 && status <= 128)); then
-    exit "$status"
+    :
 elif ((status == 253)); then
     echo "not requeueing: Slurm has killed a process for lack of memory; submit with more, and HASHFERRY_DIR=$dir" >&2
-elif has_finished_points "$@"; then
+elif has_finished_points; then
     echo "not requeueing: the job has finished its points; the status is that of a launcher that left early" >&2
 elif ((${SLURM_RESTART_COUNT:-0} >= most_requeues)); then
     echo "not requeueing: the limit of $most_requeues requeues is reached; the state is in $dir" >&2
@@ -96,5 +115,7 @@ elif is_stuck_in_points; then
 else
     echo "requeueing, to resume from $dir" >&2
     scontrol requeue "$job"
+    exit "$status"
 fi
+print_replies
 exit "$status"

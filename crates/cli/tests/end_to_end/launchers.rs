@@ -235,6 +235,25 @@ fn the_slurm_script_does_not_have_a_finished_file_of_points_answered_again() {
     assert!(requeues(finishing, "run -- solver --points 100"), "that option is the solver's");
 }
 
+#[test]
+fn the_slurm_script_prints_each_reply_once_whatever_allocations_and_hosts_have_printed_it() {
+    let scratch = Scratch::new();
+    scratch.write("points", "[0.1, 0.2]\n[0.3, 0.4]\n[0.5, 0.6]\n");
+    let all = scratch.run("solve three-qubits.json -n 2 --points points").expect(0, &[]).stdout;
+    scratch.write("all", &all);
+    let allocation = |srun: &str, status| {
+        let stand_ins =
+            format!("srun() {{ {srun}; return {status}; }}; scontrol() {{ :; }}; . \"$0\" solve --points points");
+        let mut command = scratch.program("bash");
+        command.args(["-c", &stand_ins, SLURM_SCRIPT]).envs(SLURM_VARIABLES);
+        Running::start(&mut command).finish().expect(status, &[]).stdout
+    };
+    // In the second, the first host is lost within a line.
+    assert_eq!(allocation("head -n 2 all", 75) + &allocation("head -c 100 all; cat all", 0), all);
+    assert!(!scratch.path("hashferry-7.replies").exists());
+    assert_eq!(allocation("echo no reply", 2), "no reply\n");
+}
+
 /// As after `sudo -u`.
 #[test]
 fn a_working_folder_below_one_that_may_not_be_searched_takes_commits() {
