@@ -54,11 +54,11 @@ impl OtherInput {
     }
 
     /// Call once the job has finished, with what it has read.
-    pub fn check(mut self, read: Option<Intake>) -> Result<()> {
+    pub fn check(self, read: Option<Intake>) -> Result<()> {
         if read.is_none() && !self.is_points {
             return Ok(());
         }
-        let name = std::mem::take(&mut self.name);
+        let (name, is_points) = (self.name.clone(), self.is_points);
         let doubt = match self.compare(read) {
             Ok(Finding::Sound) => return Ok(()),
             Ok(Finding::Differs) => {
@@ -68,9 +68,17 @@ impl OtherInput {
                      other hosts the same input, or none"
                 )));
             }
+            Ok(Finding::Unknown) if is_points => format!("{name} is still open here, and may bring others"),
             Ok(Finding::Unknown) => "it may differ".into(),
+            Err(error) if is_points => format!("{name} cannot be read here: {error}"),
             Err(error) => error.to_string(),
         };
+        if is_points {
+            return Err(usage(format!(
+                "only the first host's points were answered, and {doubt}. If each task is a job of its own, say \
+                 --machines 1, and give each a new --dir. If not, give the other hosts /dev/null as their input"
+            )));
+        }
         say(format_args!("warning: only the first host's input was used, and not {name} on this one: {doubt}"));
         Ok(())
     }
@@ -90,10 +98,17 @@ impl OtherInput {
                 finding => Ok(finding),
             };
         }
-        match self.stream.map_or_else(|| Stream::start(&self.path), |stream| Ok(Some(stream)))? {
-            Some(stream) => stream.compare(read),
-            None => Ok(Finding::Sound),
+        let Some(stream) = self.stream.map_or_else(|| Stream::start(&self.path), |stream| Ok(Some(stream)))? else {
+            return Ok(Finding::Sound);
+        };
+        if stream.pauses(read, limits::OTHER_INPUT_PAUSE) && self.is_points {
+            // Any further byte is a point that has no answer, however slow its producer is.
+            say(format_args!("the job has finished; waiting for the end of {} on this host", self.name));
+            if stream.pauses(read, self.timeout) {
+                return Ok(Finding::Unknown);
+            }
         }
+        stream.compare(read)
     }
 }
 
@@ -160,19 +175,23 @@ impl Stream {
         Ok(Some(Self { hasher, reader }))
     }
 
-    /// A copy may lag, so it reads on until the stream ends, pauses, or outgrows what the job has read.
-    fn compare(self, read: Option<Intake>) -> io::Result<Finding> {
+    /// A copy may lag, so it reads on until the stream ends, outgrows what the job has read, or pauses for so long.
+    fn pauses(&self, read: Option<Intake>, pause: Duration) -> bool {
         let (mut count, mut last_news) = (0, Instant::now());
-        while !self.reader.is_finished()
-            && count <= read.map_or(0, |read| read.bytes)
-            && last_news.elapsed() < limits::OTHER_INPUT_PAUSE
-        {
+        while !self.reader.is_finished() && count <= read.map_or(0, |read| read.bytes) {
+            if last_news.elapsed() >= pause {
+                return true;
+            }
             thread::sleep(limits::OTHER_INPUT_PAUSE / 100);
             let now = lock(&self.hasher).count();
             if std::mem::replace(&mut count, now) != now {
                 last_news = Instant::now();
             }
         }
+        false
+    }
+
+    fn compare(self, read: Option<Intake>) -> io::Result<Finding> {
         let has_ended = self.reader.is_finished();
         if has_ended {
             self.reader.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;

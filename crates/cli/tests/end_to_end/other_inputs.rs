@@ -64,10 +64,30 @@ fn so_does_one_with_more_of_them_but_the_same_or_none_are_sound() {
 }
 
 #[test]
-fn a_pipe_that_may_yet_bring_points_is_told_of() {
-    let shell = "if [ $K = 0 ]; then exec < points-0; else mkfifo pipe; exec <> pipe; fi";
-    let [_, second] = run_tasks(&Scratch::new(), STARTERS[0], shell, "--points -");
-    second.expect(0, &["warning: only the first host's input was used"]);
+fn a_pipe_that_may_yet_bring_points_is_no_success() {
+    for start in [":", "cat points-0 >&0"] {
+        let shell = format!("if [ $K = 0 ]; then exec < points-0; else mkfifo pipe; exec <> pipe; {start}; fi");
+        let [_, second] = run_tasks(&Scratch::new(), STARTERS[0], &shell, "--points -");
+        second.expect(2, &["standard input is still open here", "/dev/null"]);
+    }
+}
+
+#[test]
+fn points_that_come_after_the_job_has_ended_are_judged_like_any_others() {
+    for (late_line, status) in [(Some("[1.3, 0.4]"), 2), (Some("[0.3, 0.4]"), 0), (None, 0)] {
+        let (scratch, port) = (Scratch::new(), Port::claim());
+        scratch.write("secret", "a secret of the tests");
+        let place = format!("--hosts 127.0.0.[21-22] --port {port} --secret-file secret --timeout 10min");
+        let start = |task| {
+            scratch.start(&format!("solve three-qubits.json -n 2 --points - {place} --machine {task} --dir {task}"))
+        };
+        let [mut first, mut second] = [0, 1].map(start);
+        first.send_line("[0.3, 0.4]");
+        first.finish().expect(0, &[]);
+        second.wait_for_log("waiting for the end of standard input");
+        late_line.into_iter().for_each(|line| second.send_line(line));
+        assert_eq!(second.finish().expect(status, &[]).stderr.contains(WAS_NOT_USED), status == 2);
+    }
 }
 
 #[test]
