@@ -14,13 +14,16 @@ from typing import Any, Literal
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from hashferry._launcher import DROPPED_SECONDS, Launcher, Reply
+from hashferry._launcher import DROPPED_SECONDS, JobError, Launcher, Reply
 from hashferry._native import AccuracyWarning, BudgetError, InputError, UsageError, check_job
 from hashferry._pipes import LINES_AHEAD, above_standard_streams
 from hashferry._strings import real
 
 Accuracy = Literal["exact", "estimated", "strayed", "unknown"]
 Verdict = Literal["exact", "estimated", "strayed", "not_converged"]
+
+# How the launcher's last words begin if each line has had an error.
+ALL_REFUSED = "no line of the points could be used"
 
 # A point whose growth is larger has strayed.
 MOST_GROWTH = 3
@@ -367,9 +370,12 @@ class PauliJob:
 
     def close(self) -> None:
         """Ends the ranks, and waits until they have gone. Dropping the job, or leaving Python, does the same."""
-        # The launcher's status repeats a refusal that the caller has been given already.
-        with contextlib.suppress(InputError) if self._has_refused else contextlib.nullcontext():
+        try:
             self.summary = self._launcher.close() or self.summary
+        except (InputError, JobError) as error:
+            # The launcher's status repeats a refusal that the caller has been given already.
+            if not (self._has_refused and (isinstance(error, InputError) or str(error).startswith(ALL_REFUSED))):
+                raise
 
     def __enter__(self) -> "PauliJob":
         return self

@@ -71,6 +71,16 @@ def test_a_point_is_refused_once_another_client_has_built_elsewhere(tmp_path: Pa
         assert one(POINT)[0] == value
 
 
+def test_a_client_whose_only_point_was_refused_closes_quietly(tmp_path: Path) -> None:
+    ring = json.loads(RING_JOB.read_text())
+    with serving(ring, tmp_path) as (port, _), PauliJob.connect(ring, "127.0.0.31", port=port) as other:
+        one = PauliJob.connect(ring, "127.0.0.31", port=port)
+        other.rebuild([0.3, 0.4])
+        with pytest.raises(ValueError, match="replaced the build"):
+            one(POINT)
+        one.close()
+
+
 def test_one_client_grows_on_from_another(tmp_path: Path) -> None:
     ring, step = {**json.loads(RING_JOB.read_text()), "gradient": False}, [{"pauli": "X8 Y9", "angle": 0.3}]
     with PauliJob(ring, 3) as own:
