@@ -20,11 +20,11 @@ use hashferry_workloads::pauli::{Asker, Dialogue};
 
 use self::kept::KeptAnswers;
 use self::lines::{Line, Lines, Source, Ticket};
-use self::replies::{Place, Reader, Replies, Reply};
+use self::replies::{OwnedOutcome, Place, Reader, Replies, Reply};
 use self::start::Understudy;
 use super::solve::decode;
 use crate::display::Evaluation;
-use crate::error::{Error, Result, failed};
+use crate::error::{Error, Result, budget, failed};
 use crate::limits;
 pub use kept::kept_bytes;
 
@@ -57,12 +57,14 @@ impl Server {
             return self.read_points(Lines::new(source)?, &job, ranks);
         }
         let input = Lines::survey(&source)?;
-        self.converse(Lines::new(source)?.read_ahead()?, (job, input), &mut self.interview(ranks), recap)
+        let mut interview = self.interview(ranks);
+        let mut ask = |request| Some(interview(request)?.unwrap_or_else(Dialogue::too_large));
+        self.converse(Lines::new(source)?.read_ahead()?, (job, input), &mut ask, recap)
     }
 
     /// Returns a way to ask the ranks and wait for their answer, once no line waits for one. Until `dialogue` is cleared,
     /// no answer is for a line.
-    fn interview<'a>(&self, ranks: &'a SyncSender<Vec<u8>>) -> impl FnMut(Vec<u8>) -> Option<Vec<u8>> + 'a {
+    fn interview<'a>(&self, ranks: &'a SyncSender<Vec<u8>>) -> impl FnMut(Vec<u8>) -> Option<OwnedOutcome> + 'a {
         let (sender, answers) = mpsc::channel();
         let replies = self.replies.1.wait_while(self.replies(), |replies| replies.awaits_ranks());
         replies.unwrap_or_else(PoisonError::into_inner).dialogue = Some(sender);
@@ -73,7 +75,11 @@ impl Server {
     fn latest_build(&self, ranks: &SyncSender<Vec<u8>>) -> io::Result<(Asker, [u64; 2])> {
         let answer = self.interview(ranks)(Asker::which_is_latest());
         self.replies().dialogue = None;
-        answer.as_deref().and_then(Asker::sharing).ok_or_else(|| io::Error::other("the job has not named its build"))
+        if let Some(Err(cause)) = &answer {
+            self.replies().broken.get_or_insert(budget(format!("the job lacks the memory to name its build: {cause}")));
+        }
+        let latest = answer.and_then(|answer| Asker::sharing(&answer.ok()?));
+        latest.ok_or_else(|| io::Error::other("the job has not named its build"))
     }
 
     fn read_points(&self, lines: Lines, job: &PauliJob, ranks: &SyncSender<Vec<u8>>) -> io::Result<()> {
@@ -101,7 +107,13 @@ impl Server {
             match asked {
                 // Later requests name their build, so they wait to hear whether this one is made.
                 Ok((request, reader, moved)) => match self.ask(ranks, request, (reader, ticket), moved.is_some()) {
-                    Some(is_made) => asker = moved.filter(|_| is_made).unwrap_or(asker),
+                    Some(is_made) => {
+                        if let Some(moved) = moved.filter(|_| is_made) {
+                            let latest = self.is_shared.then(|| self.latest_build(ranks)).transpose()?;
+                            asker =
+                                latest.map(|(latest, _)| latest).filter(|it| it.has_point_of(&moved)).unwrap_or(moved);
+                        }
+                    }
                     None => break,
                 },
                 Err(error) => self.replies().refuse(ticket, error),
@@ -156,11 +168,11 @@ impl Server {
                 (_, None) => {}
             },
             Event::Answer(bytes) => match &replies.dialogue {
-                Some(dialogue) => drop(dialogue.send(bytes.clone())),
+                Some(dialogue) => drop(dialogue.send(Ok(bytes.clone()))),
                 None => replies.settle_oldest(Ok(bytes)),
             },
             Event::TooLarge { cause, .. } => match &replies.dialogue {
-                Some(dialogue) => drop(dialogue.send(Dialogue::too_large(cause.clone()))),
+                Some(dialogue) => drop(dialogue.send(Err(cause.clone()))),
                 None => replies.settle_oldest(Err(cause)),
             },
             Event::Committed { is_count: false, .. } => replies.has_committed = true,

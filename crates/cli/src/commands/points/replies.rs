@@ -58,6 +58,9 @@ pub enum Reply {
     },
 }
 
+/// The ranks' answer, or else what ran out.
+pub type OwnedOutcome = std::result::Result<Vec<u8>, String>;
+
 /// Turns what the ranks say into a reply.
 pub type Reader = fn(&[u8]) -> postcard::Result<Reply>;
 
@@ -100,7 +103,7 @@ pub struct Replies {
     pub unannounced: Option<Vec<f64>>,
     pub queue: VecDeque<(Place, Ticket)>,
     /// Takes the ranks' answers while the thread that reads waits for each, as it does in a job with no gradient.
-    pub dialogue: Option<Sender<Vec<u8>>>,
+    pub dialogue: Option<Sender<OwnedOutcome>>,
     /// The answers to the points of a regular file.
     pub kept: Option<KeptAnswers>,
     /// Where replies go for now, if this host stands in for the first.

@@ -32,6 +32,12 @@ pub struct BuildName {
 impl BuildName {
     /// The generation of a job's only client, whose build is the one that counts.
     pub const UNRIVALLED: u64 = u64::MAX;
+
+    /// Whether another build has been made since this one, even if a later one is at the same point again.
+    pub fn is_replaced_by(self, latest: Self) -> bool {
+        let is_rival = self.generation == latest.generation && self.digest != latest.digest;
+        self.generation != Self::UNRIVALLED && (self.generation < latest.generation || is_rival)
+    }
 }
 
 /// The build that clients have ordered last, as commits hold it. Its floor and its point follow, unless it is the job's own.
@@ -92,6 +98,11 @@ impl Asker {
     pub fn sharing(answer: &[u8]) -> Option<(Self, [u64; 2])> {
         let (Latest { name, counts }, build) = Latest::read_from_prefix(answer).ok()?;
         Some((Self { name, build: build.to_vec(), with_gates: None }, counts))
+    }
+
+    /// Whether both are for a build at one point. The job may have given it a later generation than its client did.
+    pub fn has_point_of(&self, other: &Self) -> bool {
+        self.name.digest == other.name.digest
     }
 
     /// Where its build was made, unless that is the job's own.

@@ -119,8 +119,12 @@ impl Servant<'_> {
         }
         // A point may name a later build too, if the job commits nothing or has gone back past its commits.
         let is_another = name.generation != BuildName::UNRIVALLED && name.digest != latest.digest;
-        if is_another && wish != Wish::Build && name.generation <= latest.generation {
+        if wish != Wish::Build && name.is_replaced_by(latest) {
             return world.answer(id, Rejection::Replaced.bytes());
+        }
+        // It would have other last bits if it were made again, so it is gone for good even if this build is refused.
+        if is_another && self.propagator.has_resized_work() {
+            self.notes.outdate_latest(world, &mut self.propagator)?;
         }
         self.move_to(world, shared, first)?;
         self.propagator.set_errors(header.error_mode(wish != Wish::EvaluationWithoutErrors));
@@ -128,7 +132,10 @@ impl Servant<'_> {
             let Summary { terms, pairs, .. } = self.propagator.build(world)?;
             if is_another {
                 // Another client may have built since this one asked for the latest.
-                let name = BuildName { generation: name.generation.max(latest.generation.saturating_add(1)), ..name };
+                let name = BuildName {
+                    generation: name.generation.max(self.notes.latest.name.generation.saturating_add(1)),
+                    ..name
+                };
                 let (latest, build) = (Latest { name, counts: [terms, pairs] }, first.place_of_build.clone());
                 self.notes.replace_latest(world, &mut self.propagator, latest, (shared, build))?;
             }
@@ -138,7 +145,10 @@ impl Servant<'_> {
                 return world.answer(id, &postcard::to_stdvec(&(terms, pairs)).expect("plain numbers serialise"));
             }
         }
-        let alike = waiting.into_iter().take_while(|one| one.wish == wish && one.name.digest == name.digest);
+        let latest = self.notes.latest.name;
+        let is_alike =
+            |one: &Asked| one.name == name || (one.name.digest == name.digest && !one.name.is_replaced_by(latest));
+        let alike = waiting.into_iter().take_while(|one| one.wish == wish && is_alike(one));
         match &Vec::from_iter(alike.map(|one| one.point))[..] {
             [point] if header.method == Method::Checked => {
                 answer_checked(world, id, self.reader, &mut self.propagator, point)

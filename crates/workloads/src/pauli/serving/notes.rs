@@ -99,6 +99,18 @@ impl Notes {
         Ok(())
     }
 
+    /// Has the clients of the latest build told that it is replaced, whatever comes in its place.
+    pub fn outdate_latest(&mut self, world: &mut World, propagator: &mut Propagator<Strings>) -> Result<()> {
+        self.leave_own_build(world, propagator)?;
+        let _held = world.budget().reserve(propagator.notes_bytes())?;
+        let build = propagator.read_notes(world, (self.head().len() + size_of::<Latest>()) as u64, usize::MAX)?;
+        self.latest.name.generation = self.latest.name.generation.saturating_add(1);
+        write_notes(world, propagator, 0, [&self.head(), self.latest.as_bytes()].concat())?;
+        build
+            .chunks(PART_BYTES)
+            .try_for_each(|part| write_notes(world, propagator, propagator.notes_bytes(), part.into()))
+    }
+
     pub fn answer_with_latest(&self, world: &mut World, propagator: &Propagator<Strings>, id: u64) -> Result<()> {
         let mut letter = Letter::default();
         letter.write(world, self.latest.as_bytes())?;
