@@ -229,6 +229,9 @@ pub const WAITING_REQUEST_PARTS: u64 = 64;
 /// The descriptors that an agent keeps for clients. Each may have a spare connection, or else a tunnel, which takes two.
 pub const CLIENT_FILES: usize = 2 * hashferry_protocol::MAX_CLIENTS;
 
+/// What `--serve` adds to [`open_files_needed`]: those, and the callers of `--metrics`.
+pub const SERVING_FILES: u64 = CLIENT_FILES as u64 + 16;
+
 /// A request that is longer than the desk's account may take this part of the free memory, since it is held several times over.
 pub const CLIENT_REQUEST_PARTS: u64 = 8;
 

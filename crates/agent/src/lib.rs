@@ -39,7 +39,7 @@ mod stored_hosts;
 mod system;
 mod trace;
 
-pub use bounds::open_files_needed;
+pub use bounds::{SERVING_FILES, open_files_needed};
 pub use clients::{Inquirer, Service, ask, desk_bytes};
 pub use disk_watch::DiskWatch;
 pub use drain::drain;

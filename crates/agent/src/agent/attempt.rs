@@ -112,7 +112,8 @@ impl Attempt {
         let ranks = layout.ranks_of(site.machine);
         // The ranks of a user's solver each have a log of their opens too.
         let logs = site.launch.inputs.as_ref().map_or(0, |_| ranks.len() as u64);
-        let (files, most_files) = (open_files_needed(ranks.len() as u32) + logs, system::raise_file_limit());
+        let callers = site.launch.entrance.as_ref().map_or(0, |_| crate::bounds::SERVING_FILES);
+        let (files, most_files) = (open_files_needed(ranks.len() as u32) + logs + callers, system::raise_file_limit());
         if files > most_files {
             let message = format!(
                 "{} ranks need {files} open files in their agent, and the hard limit (ulimit -Hn) is {most_files}",

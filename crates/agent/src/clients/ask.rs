@@ -10,7 +10,7 @@ use hashferry_protocol::ToClient;
 use super::{Caller, Client, Heard, Route};
 use crate::net::{Directory, resolve_all};
 use crate::site::Site;
-use crate::{Error, ErrorKind, Event, system};
+use crate::{Error, ErrorKind, Event, RecapSource, system};
 
 /// A job that was launched with an [`Entrance`](crate::Entrance), as its clients know it.
 pub struct Service {
@@ -24,11 +24,14 @@ pub struct Service {
     pub identity: [u8; 32],
     /// How long to go on calling while no host answers, or nothing gets through to rank 0.
     pub timeout: Duration,
+    /// Where a line takes several requests, this is [told](RecapSource::note_reply) of each reply.
+    pub lines: RecapSource,
 }
 
 enum Message {
     Request(Option<Vec<u8>>),
     Heard(Heard),
+    Replied,
 }
 
 /// Has a running job answer `requests` until their sender is dropped. Each gets one [`Event::Answer`] or
@@ -38,7 +41,7 @@ pub fn ask(
     requests: Receiver<Vec<u8>>,
     mut events: impl FnMut(Event) -> Result<(), Error>,
 ) -> Result<(), Error> {
-    let Service { hosts, port, secret, identity, timeout } = service;
+    let Service { hosts, port, secret, identity, timeout, lines } = service;
     let found = resolve_all(hosts.clone(), timeout);
     let addresses: Vec<_> = found.iter().map(|ips| Some(SocketAddr::new(ips.as_ref().ok()?[0], port))).collect();
     if addresses.iter().all(Option::is_none) {
@@ -48,7 +51,8 @@ pub fn ask(
     let cannot_start = |error| system::blame("cannot call the job", &error, ErrorKind::Failed);
     // Neither source can get far ahead of this loop.
     let ((heard, messages), mut client) = (channel(), Client::new());
-    let offers = heard.clone();
+    let (offers, replies) = (heard.clone(), heard.clone());
+    lines.on_reply(move || drop(replies.send(Message::Replied)));
     client.fill_from(requests, move |request| offers.send(Message::Request(request)).is_ok()).map_err(cannot_start)?;
     let (proof, directory) =
         ((secret, Site::client_terms(identity), None), Directory::new(&addresses, Some((hosts.into(), port))));
@@ -60,6 +64,7 @@ pub fn ask(
         match message {
             Message::Request(Some(request)) => client.backlog.push(request),
             Message::Request(None) => client.backlog.close(None),
+            Message::Replied => client.backlog.has_ended_line = true,
             Message::Heard(Heard::Word(ToClient::End(error))) => return Err(error),
             Message::Heard(Heard::Word(word)) => {
                 let is_reply = matches!(word, ToClient::Reply(..));

@@ -65,6 +65,8 @@ pub struct Reception {
     pub expects_requests: bool,
     /// The clients that have said that they need no more, until the protocol has been told.
     pub finished: Vec<u64>,
+    /// The same for the end of a line.
+    pub has_ended_line: bool,
 }
 
 /// Requests go into a memory file, which `ulimit -f` holds like any other.
@@ -214,6 +216,7 @@ impl Reception {
             guest.is_sending = true;
             self.open.iter_mut().for_each(|open| open.desk.note_progress(link));
         }
+        self.has_ended_line |= received.messages.iter().any(|ask| ask.wish == Wish::EndLine);
         let has_finished = received.messages.iter().any(|ask| matches!(ask.wish, Wish::Finish(_)));
         self.finished.extend(has_finished.then_some(guest.client));
         let mut offence = received.end.as_ref().filter(|error| is_nonsense(error)).map(ToString::to_string);

@@ -1,6 +1,6 @@
 //! `hashferry ask`: the lines of `--points`, for a job that serves.
 
-use hashferry_agent::{Event, Launch, Service};
+use hashferry_agent::{Event, Launch, RecapSource, Service};
 use hashferry_workloads::Job;
 use serde::Serialize;
 
@@ -22,11 +22,11 @@ pub fn ask(arguments: &Ask) -> Result<()> {
     let timeout = arguments.timeout.unwrap_or(Launch::TIMEOUT);
     let (hosts, port, secret) = cluster::way_to_job(&arguments.call, timeout)?;
     let job = input::job(&arguments.job, None)?;
-    let service = Service { hosts, port, secret, identity: job.fingerprint(), timeout };
+    let service = Service { hosts, port, secret, identity: job.fingerprint(), timeout, lines: RecapSource::default() };
     let Job::Pauli(job) = job else {
         return Err(usage(format!("`ask` needs a pauli job, which {} is not", arguments.job.display())));
     };
-    let (server, requests) = Server::share(job, timeout)?;
+    let (server, requests) = Server::share(job, timeout, service.lines.clone())?;
     let asked = hashferry_agent::ask(service, requests, |event| match event {
         Event::Notice(notice) => {
             say(notice);

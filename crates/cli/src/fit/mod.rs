@@ -84,7 +84,8 @@ impl Fit {
             disk_bytes: setting.ample_disk_bytes(sizer, count),
             disk_bytes_after_a_loss: setting.disk_bytes_after_a_loss(sizer, count),
             least_disk_bytes: setting.least_disk_bytes(sizer, count),
-            agent_files: hashferry_agent::open_files_needed(setting.processes.div_ceil(setting.workers)),
+            agent_files: hashferry_agent::open_files_needed(setting.processes.div_ceil(setting.workers))
+                + setting.serving_files,
             losses_survived: (certainty != Certainty::LowerBound)
                 .then(|| setting.losses_survived(prediction.peak_bytes())),
             prediction,

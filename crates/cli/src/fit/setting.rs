@@ -25,6 +25,8 @@ pub struct Setting {
     machines: u32,
     /// Those that are no spares.
     pub(super) workers: u32,
+    /// The descriptors that each keeps for clients.
+    pub(super) serving_files: u64,
     /// Those of the fullest machine, and the same once one has been lost.
     shares: Shares,
     shares_after_a_loss: Option<Shares>,
@@ -77,6 +79,7 @@ impl Setting {
         let has_shelf_disk = hashferry_agent::shelf_folder(commits.dir.as_deref()).is_some();
         Self {
             launcher_bytes,
+            serving_files: if cluster.is_served { hashferry_agent::SERVING_FILES } else { 0 },
             min_coefficient: job.min_coefficient,
             has_shelf_disk,
             processes: options.processes,

@@ -1,5 +1,8 @@
 //! `solve --serve` and its clients, on one host.
 
+mod histories;
+mod limits;
+
 use std::io::Write;
 use std::process::Stdio;
 use std::sync::mpsc::channel;
@@ -288,6 +291,7 @@ fn a_malformed_or_oversized_request_gets_an_error_and_the_job_goes_on() {
             secret: Secret::from_text(SECRET.as_bytes()),
             identity: job.fingerprint(),
             timeout: Duration::from_secs(180),
+            lines: Default::default(),
         };
         let mut events = Vec::new();
         let note = |event| {

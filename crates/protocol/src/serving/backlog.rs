@@ -16,6 +16,8 @@ pub struct Backlog {
     reply_bytes: u64,
     /// The client that has the turn, as far as a desk has said.
     pub holder: Option<u64>,
+    /// No desk has been [told](Wish::EndLine) of that yet.
+    pub has_ended_line: bool,
 }
 
 /// What one desk has been told since it opened. A client may have several, since an agent that wakes from a pause can
@@ -52,7 +54,14 @@ impl Session {
 impl Backlog {
     /// The ids are far enough from those of every other client, and below those of the ranks' own work.
     pub fn new(random: u64) -> Self {
-        Self { waiting: VecDeque::new(), oldest: random >> 2, end: None, reply_bytes: 0, holder: None }
+        Self {
+            waiting: VecDeque::new(),
+            oldest: random >> 2,
+            end: None,
+            reply_bytes: 0,
+            holder: None,
+            has_ended_line: false,
+        }
     }
 
     pub fn push(&mut self, request: Vec<u8>) {
@@ -82,9 +91,10 @@ impl Backlog {
     }
 
     /// The next thing to tell this desk.
-    pub fn next_ask(&self, session: &mut Session) -> Option<Ask> {
+    pub fn next_ask(&mut self, session: &mut Session) -> Option<Ask> {
         let must_release = session.released_bytes.is_none_or(|bytes| self.reply_bytes - bytes > STANDING_BYTES);
-        let wish = match (self.next_request(session), self.end) {
+        let news = std::mem::take(&mut self.has_ended_line).then_some(Wish::EndLine);
+        let wish = match (news.or_else(|| self.next_request(session)), self.end) {
             (Some(wish), _) => wish,
             (_, Some(intake)) if self.is_done() && !std::mem::replace(&mut session.has_finished, true) => {
                 Wish::Finish(intake)

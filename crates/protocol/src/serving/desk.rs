@@ -99,7 +99,7 @@ impl Desk {
         seat.let_go_before(oldest);
         seat.note_progress();
         let is_allowed = match wish {
-            Wish::Nothing => true,
+            Wish::Nothing | Wish::EndLine => true,
             Wish::Announce(id, bytes) => {
                 self.tickets += 1;
                 seat.take_announcement(id, Announced { ticket: self.tickets, bytes }, allowance)

@@ -59,6 +59,8 @@ pub enum Wish {
     /// The id and the bytes of a request that needs a [grant](ToClient::Grant).
     Announce(u64, u64),
     Request(u64, Bytes),
+    /// A line that takes several requests has its reply. That is progress, even without a commit.
+    EndLine,
     /// It has all its replies. The reader says what it has read.
     Finish(Option<Intake>),
 }

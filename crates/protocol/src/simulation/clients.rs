@@ -403,7 +403,7 @@ fn a_client_that_takes_no_replies_gets_one_pass_and_holds_up_nobody() {
 
 #[test]
 fn late_words_on_an_old_link_close_the_new_one() {
-    let (mut desk, backlog) = (Desk::new(0, 0, false, None), Backlog::new(0));
+    let (mut desk, mut backlog) = (Desk::new(0, 0, false, None), Backlog::new(0));
     let mut hear = |link| {
         let ask = backlog.next_ask(&mut Session::new(&Opening::default())).unwrap();
         desk.hear((1, Link::Connection(link)), ALLOWANCE, ask).unwrap()

@@ -72,13 +72,17 @@ impl Agent<'_> {
                     self.watching.answers.note(now.saturating_sub(arrival));
                 }
                 self.deliver_replies(now);
-                // A reader says so itself, and a line of a job that grows takes several requests.
+                // A reader says so itself, and so does the client of a job that grows, whose lines take several requests.
                 if self.reader().is_none() && self.config.rebuild != Rebuild::WithRecap {
-                    self.node.note_reply(self.node.directive().setback.as_ref().map_or(0, |setback| setback.count));
+                    self.note_reply();
                 }
             }
             _ => {}
         }
+    }
+
+    fn note_reply(&mut self) {
+        self.node.note_reply(self.node.directive().setback.as_ref().map_or(0, |setback| setback.count));
     }
 
     fn open_desk(&mut self, now: Duration) {
@@ -125,6 +129,9 @@ impl Agent<'_> {
     pub(super) fn follow_roles(&mut self, now: Duration) {
         if !self.fixtures.site.takes_requests {
             return;
+        }
+        if std::mem::take(&mut self.reception.has_ended_line) {
+            self.note_reply();
         }
         self.reception.finished.drain(..).for_each(|client| self.node.note_finished_client(client));
         let (directive, me, run) = (self.node.directive(), self.config.machine, self.node.served_run());

@@ -94,11 +94,11 @@ impl Server {
     }
 
     /// Starts to read standard input, for a job that other clients may share.
-    pub fn share(job: PauliJob, timeout: Duration) -> Result<(Self, Receiver<Vec<u8>>)> {
+    pub fn share(job: PauliJob, timeout: Duration, recap: RecapSource) -> Result<(Self, Receiver<Vec<u8>>)> {
         let (server, (ranks, requests)) = (Self { is_shared: true, ..Self::default() }, mpsc::sync_channel(0));
         server.replies().has_committed = true;
         let source = open(Path::new("-"), timeout, Arc::default())?;
-        let reading = Reading { source, ranks, recap: RecapSource::default(), has_commits: true };
+        let reading = Reading { source, ranks, recap, has_commits: true };
         server.read(job, reading).map(|()| (server, requests))
     }
 

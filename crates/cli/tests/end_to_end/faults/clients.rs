@@ -216,6 +216,28 @@ fn so_does_one_whose_way_to_that_host_drops_large_packets() {
 }
 
 #[test]
+fn a_client_gives_up_and_says_why_if_no_large_packet_passes_one_way() {
+    let scratch = scratch(json!({"parameters": vec![0.5; 700], "evaluate_at": []}));
+    let Some(network) = Namespace::new(&scratch) else { return };
+    let ways = [("dport", 7431), ("sport", 7432)];
+    let mut ends = ways.map(|(_, port)| {
+        let mut job =
+            network.start(&format!("solve job.json -n 1 --serve --port {port} --secret-file secret --dir {port}"));
+        job.wait_for_log("serving clients");
+        (job, network.start(&format!("ask job.json --port {port} --secret-file secret --timeout 10s")))
+    });
+    network.heal();
+    for ((_, client), (end, port)) in ends.iter_mut().zip(ways) {
+        client.next_json();
+        network.run(&format!("nft add rule ip cuts input tcp {end} {port} meta length gt 1000 drop"));
+        client.send_line(&json!(vec![0.4; 700]).to_string());
+    }
+    for (_job, client) in ends {
+        client.finish().expect(75, &["127.0.0.1", "check the MTU"]);
+    }
+}
+
+#[test]
 fn a_client_grows_a_job_through_the_loss_of_each_host() {
     let line = |number: usize| if number.is_multiple_of(4) { point(1) } else { STEP.into() };
     let changes = json!({"gradient": false, "min_coefficient": 1e-2});
