@@ -191,6 +191,14 @@ pub const STATUS_INTERVAL: Duration = Duration::from_secs(1);
 /// How often an idle disk thread looks for data to flush early.
 pub const FLUSH_INTERVAL: Duration = Duration::from_millis(100);
 
+/// A scrub reads a megabyte at most this often, and takes a fiftieth of the disk thread's time at most.
+pub const LEAST_SCRUB_GAP: Duration = Duration::from_millis(250);
+pub const REST_PER_SCRUB_READ: u32 = 50;
+
+/// After a pass it rests so many times as long, and at least this long. So 10 GB are read about every seven hours.
+pub const REST_PER_SCRUB_PASS: u32 = 9;
+pub const LEAST_SCRUB_REST: Duration = Duration::from_secs(10);
+
 /// How often it looks at the disk's free space. On shared storage, every machine asks the same server.
 pub const FREE_SPACE_INTERVAL: Duration = Duration::from_secs(1);
 

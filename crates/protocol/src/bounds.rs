@@ -140,6 +140,9 @@ pub const PARITY_CHUNK_BYTES: u32 = if cfg!(test) { 7 } else { 32 << 10 };
 /// After so many failures in a row to make parity, an attempt goes back to commits.
 pub const MOST_FAILED_COVERS: u32 = 3;
 
+/// Each folder notes the names of so many other holders of its save. A launch without a longer run of hosts names only the first.
+pub const NOTED_NEIGHBOURS: usize = 8;
+
 /// A save is fetched only onto a disk that has one part in so many more free, for the next one.
 pub const SAVE_GROWTH_PARTS: u64 = 4;
 

@@ -34,6 +34,7 @@ mod common;
 mod config;
 mod copies;
 mod credit;
+mod cut_kind;
 mod entry;
 mod health;
 mod holdups;

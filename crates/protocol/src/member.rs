@@ -14,7 +14,6 @@ use super::message::{
     Commits, CrewStage, CrewView, Directive, Ending, Ident, Loan, MachineState, Phase, Report, Setback, Stage, Work,
 };
 use super::{Action, Config, CrewOrder};
-use crate::mutation::Mutation;
 use crate::parity::REBUILT;
 use crate::{Error, ErrorKind, Fault, HostList};
 
@@ -225,7 +224,8 @@ impl Member {
             _ => None,
         };
         if wanted != present {
-            self.report.loan = wanted.map(|survey| Box::new(Loan { survey, ranks: None }));
+            self.report.loan =
+                wanted.map(|survey| Box::new(Loan { survey, ranks: None, covers: Vec::new(), unread_save: None }));
             actions.push(wanted.map_or(Action::EndLoan, |(epoch, commits)| Action::Lend(epoch, commits)));
         }
     }
@@ -411,13 +411,9 @@ impl Attempt {
             return;
         }
         if matches!((phase, work.stage), (Phase::Welcome { .. }, Stage::Prepared | Stage::Enrolled)) {
-            // Its copies may yet prove to be the only whole ones. With room to spare, it keeps them until the next commit.
-            if self.must_shed && !directive.commits.is_checked && !Mutation::ShedUnchecked.is_active() {
-                if !work.crew.is_disk_roomy || self.is_room_short(config) {
-                    return;
-                }
-                self.must_shed = false;
-            }
+            // With room to spare, a running job keeps its surplus until the next commit, so that the ranks need not wait.
+            self.must_shed &=
+                !(work.crew.is_disk_roomy && directive.experience.has_committed) || self.is_room_short(config);
             actions.push(Action::Crew(CrewOrder::EndFetches));
         }
         let job = match (phase, work.stage) {
@@ -494,7 +490,14 @@ impl Attempt {
         let recorded = self.surveying.map_or(0, |commit| commit.processes);
         let save = self.save.filter(|_| sources.len() > recorded as usize).map(|at| {
             let (has_copies, read) = (recorded != at.processes, self.layout.ranks_read_by(config.machine, recorded));
-            Resumed { at, ranks: if has_copies { self.kept.clone() } else { read } }
+            let (note, whole_cover) = (self.save_note(config, &directive.commits), directive.commits.parity.whole);
+            let uncommitted = self
+                .kept
+                .iter()
+                .copied()
+                .filter(|rank| !has_copies && sources.get(*rank as usize) == Some(&REBUILT) && *rank < recorded)
+                .collect();
+            Resumed { at, ranks: if has_copies { self.kept.clone() } else { read }, uncommitted, note, whole_cover }
         });
         let mut stands_in = false;
         for (rank, &source) in (0u32..).zip(sources) {
@@ -562,7 +565,7 @@ impl Attempt {
         if std::mem::replace(&mut self.committed, commits.committed) != commits.committed
             && let Some(point) = commits.committed
         {
-            let job = if commits.is_save(point) { Job::SettleSave } else { Job::Settle };
+            let job = if commits.kind_of(point).has_record() { Job::Settle } else { Job::SettleSave };
             actions.push(Action::Disk(epoch, job(commit_at(point, epoch, processes))));
         }
     }
@@ -591,8 +594,8 @@ impl Attempt {
         self.settle(epoch, config.processes, &commits, actions);
         self.cover(config, work, commits.parity, actions);
         if std::mem::replace(&mut self.proposed, commits.proposed) != commits.proposed {
-            let job = match commits.proposed.map(|point| (commits.is_save(point), commit(point))) {
-                Some((true, save)) => Job::RecordSave(save),
+            let job = match commits.proposed.map(|point| (commits.kind_of(point).has_record(), commit(point))) {
+                Some((false, save)) => Job::RecordSave(save, self.save_note(config, &commits)),
                 cut => {
                     let record = Record { commit: cut.map(|(_, at)| at), machines: config.machines(), ..adopted };
                     Job::Record(record, directive.stake)
@@ -600,7 +603,7 @@ impl Attempt {
             };
             actions.push(Action::Disk(epoch, job));
         }
-        if self.has_unsynced_cuts && !self.is_syncing && (!work.is_unchecked || Mutation::VoteUnchecked.is_active()) {
+        if self.has_unsynced_cuts && !self.is_syncing {
             (self.has_unsynced_cuts, self.is_syncing) = (false, true);
             actions.push(Action::Disk(epoch, Job::Sync));
         }

@@ -89,9 +89,7 @@ pub struct Experience {
     /// The safe points that recent attempts have committed in their first seconds.
     pub gain: u64,
     pub prices: Prices,
-    /// The running time that only saves without parity hold, and that a take-over would lose.
-    pub locally_saved_time: Duration,
-    /// The user has been told what they mean.
+    /// The user has been told what local saves mean.
     pub has_saved_locally: bool,
     /// Saves have stood in for the commits of a build.
     pub has_saved_build: bool,

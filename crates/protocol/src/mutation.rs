@@ -35,10 +35,12 @@ pub enum Mutation {
     ReturnEarly,
     /// Start on a longer list though some rank has only one copy.
     CopyOnlyCopiesLate,
-    /// Vote before the copies that were taken on trust have been read.
-    VoteUnchecked,
-    /// Give up copies before the others have read theirs.
-    ShedUnchecked,
+    /// Resume before the copies that were taken on trust have been read.
+    ResumeUnchecked,
+    /// Go on without a save whose holders are only away.
+    GiveUpSaves,
+    /// Let a drained machine go while the only parity is that of its own set.
+    LetGoUncovered,
     /// Make no cut only because it costs next to nothing.
     SkipTrifles,
     /// Clear a machine's account whenever its cut heals.

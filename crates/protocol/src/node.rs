@@ -195,7 +195,10 @@ impl Node {
     /// The survey of an [`Action::Lend`] is complete. Returns whether it is still wanted.
     pub fn lent(&mut self, epoch: Epoch, commits: Surveyed, inventory: &Inventory) -> bool {
         let loan = self.member.report.loan.as_mut().filter(|loan| loan.survey == (epoch, commits));
-        loan.map(|loan| loan.ranks = Some(Arc::new(inventory.parts.keys().copied().collect()))).is_some()
+        let Some(loan) = loan else { return false };
+        loan.ranks = Some(Arc::new(inventory.parts.keys().copied().collect()));
+        (loan.covers, loan.unread_save) = (inventory.findings.covers.clone(), inventory.findings.unread_save.clone());
+        true
     }
 
     /// An [`Action::Check`] is complete, or a read has met damage before that.

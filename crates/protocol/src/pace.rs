@@ -10,6 +10,7 @@ mod saves;
 use std::time::Duration;
 
 use hashferry_control::{Forecast, Level, MAX_EXPOSURE, Order};
+use hashferry_store::SavedWork;
 
 pub use self::at_risk::LossWarnings;
 use self::at_risk::Unsaved;
@@ -57,8 +58,12 @@ pub struct Pacer {
     local_price: Option<Price>,
     pub may_save_locally: bool,
     pub covering: Covering,
-    /// The running time from the last commit, or the last save with parity, to the last save since.
-    locally_saved_time: Duration,
+    /// The running time from the last commit to the last save since.
+    pub saved_work: SavedWork,
+    /// The ranks are reading a local save back, and have yet to show what its copies would take.
+    pub awaits_restore: bool,
+    /// The attempt ends once the need is met, so a later cut would only put that off.
+    pub is_ending: bool,
     credit: Credit,
     /// What it has paid for deposits. Any beyond their allowance were made for lack of memory, and are no cost of saving.
     deposit_time: Duration,
@@ -149,7 +154,9 @@ impl Pacer {
             local_price: None,
             may_save_locally: false,
             covering: Covering::default(),
-            locally_saved_time: Duration::ZERO,
+            saved_work: SavedWork::default(),
+            awaits_restore: false,
+            is_ending: false,
             credit: Credit::new(),
             deposit_time: Duration::ZERO,
             steps: Steps::default(),
@@ -229,6 +236,12 @@ impl Pacer {
         let is_urgent = need.is_some();
         self.need = need;
         self.urgent_from = self.urgent_from.filter(|_| is_urgent && !commits.is_damaged);
+        self.awaits_restore &= crews.iter().any(|crew| crew.is_restoring) && !crews.iter().any(|crew| crew.is_idle);
+        let is_last_cut_made =
+            self.is_ending && need == Some(Need::Parity) && self.has_caught_up() && !self.is_cutting();
+        if (self.awaits_restore || is_last_cut_made) && commits.turn.is_multiple_of(2) {
+            return;
+        }
         let (is_any_due, is_cheap_due) = match self.pace {
             Pace::Interval(interval) => self.due_cuts_at(interval, crews, now),
             _ => self.due_cuts(commits, crews, now),
@@ -240,7 +253,7 @@ impl Pacer {
         let overdue = overdue.filter(|_| !self.is_cutting() && !self.lacks_disk(crews));
         let is_overdue = overdue.is_some();
         let cheap_overdue = self.awaits_cheap_commit(crews, now).then_some(Level::Commit);
-        let cheap_overdue = cheap_overdue.or(self.last_renewal(crews)).filter(|_| !self.is_cutting());
+        let cheap_overdue = cheap_overdue.or(self.last_renewal(commits, crews)).filter(|_| !self.is_cutting());
         let wants_any = (is_urgent && !self.has_caught_up()) || is_overdue || is_awaited || is_any_due;
         let wants_cheap = wants_any || is_cheap_due || cheap_overdue.is_some();
 

@@ -9,7 +9,7 @@ use crate::Layout;
 use crate::bounds::{PARITY_CHUNK_BYTES, PARITY_SET_MACHINES};
 use crate::copies::Whereabouts;
 
-/// Stands among the sources of a save for a rank that no machine has.
+/// Stands among the sources for a rank that no machine has. That of a save is rebuilt, and makes up for that of its commit.
 pub const REBUILT: u16 = u16::MAX;
 
 /// Asks every member to cover the save at which its ranks are.
@@ -29,6 +29,18 @@ pub struct Parity {
     pub order: Option<CoverOrder>,
     /// The last whose covers every member has stored.
     pub settled: Option<CoverOrder>,
+    /// The last save of which every machine of these sets still has its cover.
+    pub covered: Option<Commit>,
+    /// A machine has dropped its cover of that one since.
+    pub is_given_up: bool,
+    /// The newest of which the survey has found every cover, in whatever sets.
+    pub whole: Option<Commit>,
+}
+
+impl Parity {
+    pub fn covers(&self, safe_point: u64) -> bool {
+        self.covered.is_some_and(|save| save.safe_point == safe_point)
+    }
 }
 
 impl Whereabouts {

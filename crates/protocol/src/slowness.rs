@@ -186,8 +186,9 @@ impl Slowness {
             if std::mem::replace(&mut account.life, life) != life {
                 **account = Account { life, ..Account::default() };
             } else if !is_member {
-                **account =
-                    Account { life, standstills: std::mem::take(&mut account.standstills), ..Account::default() };
+                // The attempt without it may yet prove too small.
+                let (standstills, futile_moves) = (std::mem::take(&mut account.standstills), account.futile_moves);
+                **account = Account { life, standstills, futile_moves, ..Account::default() };
             }
             let holdup = account.standstills.excuse(report, holdups.remove(&machine), look.now);
             let seconds = account.standstills.measure(machine, holdup, look);

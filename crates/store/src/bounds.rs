@@ -84,3 +84,7 @@ pub const READ_RETRY_PAUSES: [Duration; 2] = [Duration::from_millis(50), Duratio
 /// So many writes show a disk's speed, and take the page cache under a millisecond. A cut often comes in pieces of this size.
 pub const TIMED_WRITES: usize = 7;
 pub const TIMED_WRITE_BYTES: usize = 64 << 10;
+
+/// A scrub reads so much at a time, in so many blocks at most. Commits wait behind it.
+pub const SCRUB_BYTES: u64 = 1 << 20;
+pub const SCRUB_EXTENTS: usize = 256;

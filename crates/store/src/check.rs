@@ -1,7 +1,7 @@
-//! The check of blocks that an attempt has taken on trust, while its ranks already work.
+//! The check of blocks that an attempt has taken on trust, before its ranks start.
 //!
-//! Those are the blocks of a commit that was surveyed from the index alone, and those of the stock. Every read checks its own bytes,
-//! so no rank can get wrong ones. But the machine must not vote, and no other may give up a copy, until this has passed.
+//! Those are the blocks of a commit, a save and its parity that were surveyed from the index alone, and those of the stock.
+//! A copy counts only once it has been read.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -36,8 +36,8 @@ impl State {
         let Trust::Lent(files) = &self.trust else { return };
         let streams =
             self.parts.values().flat_map(|part| part.fallback.iter().map(|it| &it.streams).chain([&part.base]));
-        let mut seen = BTreeSet::new();
-        let is_due = |it: &&Extent| files.contains(&it.data_file.id) && seen.insert((it.data_file.id, it.block.offset));
+        let (streams, mut seen) = (streams.chain(self.covers.streams()), BTreeSet::new());
+        let is_due = |it: &&Extent| files.contains(&it.data_file.id) && seen.insert(it.place());
         let extents: Vec<_> = streams.flat_map(|streams| streams.values().flatten()).filter(is_due).cloned().collect();
         self.trust = if extents.is_empty() { Trust::Checked } else { Trust::Unchecked(extents) };
     }

@@ -177,6 +177,11 @@ impl Extent {
         self.block.used.len() as u64
     }
 
+    /// Names its block within the folder.
+    pub(super) fn place(&self) -> (DataFileId, u64) {
+        (self.data_file.id, self.block.offset)
+    }
+
     pub(super) fn is_lost(&self) -> bool {
         self.data_file.file.is_lost()
     }

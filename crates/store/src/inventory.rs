@@ -16,6 +16,7 @@ use super::parity::{Cover, CoverName};
 use super::recap::Recap;
 use super::record::Commit;
 use super::save::{has_dropped, number_beside};
+use super::saved_work::SaveNote;
 use super::shares::in_shares;
 use crate::bounds::{EARLY_FLUSH_BYTES, MAX_VERIFIERS};
 
@@ -54,7 +55,11 @@ pub struct Findings {
     /// The mean size of the save's ranks that it has found, and what its disk has free.
     pub saved_rank_bytes: u64,
     pub free_bytes: u64,
-    /// Its own covers, oldest first. Of one at an earlier save, the ranks have not been checked.
+    /// What it has copied ahead.
+    pub stocked_bytes: u64,
+    /// That of the newest save which the folder names.
+    pub save_note: Option<SaveNote>,
+    /// Its own covers, oldest first.
     pub covers: Vec<CoverName>,
     /// A whole rank keeps the commit's recap.
     pub has_recap: bool,
@@ -119,18 +124,25 @@ impl Inventory {
         inventory
     }
 
-    /// Adds the ranks that are whole at a save. Damage costs only the work since the commit, and is not named.
+    /// Adds the ranks that are whole at a save. Damage is not named.
     pub fn look_beside(&mut self, folder: &Folder, old: Commit, save: Commit) {
-        let mut covers = if save.processes == old.processes { Cover::all_in(folder, (old, save)) } else { Vec::new() };
+        let mut of_covers = Findings::default();
+        let mut covers = match save.processes == old.processes {
+            true => Cover::all_in(folder, (old, save), |error| of_covers.note(&error)),
+            false => Vec::new(),
+        };
         let is_of_save = |cover: &Cover| cover.name.save.new == save;
         let covered = covers.iter().filter(|cover| is_of_save(cover)).flat_map(|cover| cover.ranks.clone()).collect();
         let Self { mut parts, findings, is_unchecked, .. } = Self::find_with(folder, save, self.is_unchecked, covered);
         // A helper then reads only what has been checked here.
         let take_checked = |(rank, own): (&u32, &mut Streams)| parts.get(rank).map(|it| own.clone_from(it)).is_some();
         covers.retain_mut(|cover| !is_of_save(cover) || cover.ranks.iter_mut().all(take_checked));
-        covers.retain(|cover| is_unchecked || cover.is_parity_whole());
+        if !is_unchecked && !covers.is_empty() {
+            let mut checked = parts.values().flat_map(Streams::values).flatten().map(Extent::place).collect();
+            covers.retain(|cover| cover.check(&mut checked).inspect_err(|error| of_covers.note(error)).is_ok());
+        }
         self.findings.covers = covers.iter().map(|cover| cover.name.clone()).collect();
-        self.findings.unread_save = findings.unread;
+        self.findings.unread_save = findings.unread.or(of_covers.unread);
         self.findings.has_dropped_save = has_dropped(folder, save).unwrap_or(false);
         self.findings.is_save_of_engine = parts.values().any(|streams| streams.contains_key(ENGINE_STREAM));
         let bytes: u64 = parts.values().flat_map(Streams::values).map(|extents| data_file::length(extents)).sum();
@@ -161,7 +173,7 @@ impl Inventory {
             Ok(Moment { rank, at, streams }) if at < commit && !parts.contains_key(&rank) => {
                 let is_whole = |extent: &Extent| {
                     let check = || extent.read(&mut buffer).inspect_err(|error| findings.note(error)).is_ok();
-                    *checked.entry((extent.data_file.id, extent.block.offset)).or_insert_with(check)
+                    *checked.entry(extent.place()).or_insert_with(check)
                 };
                 if streams.values().flatten().all(is_whole) {
                     older.insert(rank, at);

@@ -26,14 +26,16 @@ use super::origin::Origin;
 use super::parity::{Exchange, Set};
 use super::recap::{self, FoundRecap, RECAP};
 use super::record::{Commit, Epoch, Record};
-use super::save::{LOCAL_SAVE, PROVISIONAL, Resumed, Save};
+use super::save::{LOCAL_SAVE, Named, PROVISIONAL, Resumed, Save};
+use super::saved_work::SaveNote;
+use super::scrub::Scrub;
 use super::stake::Stake;
 use super::stock::Stock;
 use super::tenure::{Adoption, Seat, Tenure};
 use crate::bounds::{EARLY_FLUSH_BYTES, ROOMY_DISK_STATES, SIBLINGS_READ, TIDY_SLACK_BYTES, TIGHT_SLACK_PARTS};
 use crate::mutation::Mutation;
 
-/// A step of an attempt that needs the disk. They come in this order, the last eight many times.
+/// A step of an attempt that needs the disk. They come in this order, the last nine many times.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Job {
     /// Refuse older epochs from now on. `founding` means that all machines are there and none knows of a record.
@@ -60,7 +62,7 @@ pub enum Job {
     /// A commit has been reported, so what it replaces may go.
     Settle(Commit),
     /// Like `Record`, but the ledger stays at the last commit.
-    RecordSave(Commit),
+    RecordSave(Commit, SaveNote),
     /// Like `Settle`, but that commit stays too.
     SettleSave(Commit),
     /// Take this machine's place in a set, to cover the save that has been settled last.
@@ -69,6 +71,8 @@ pub enum Job {
     SealCover(u64),
     /// Drop all other covers if every machine has sealed this one, and else this one.
     EndCover { number: u64, is_whole: bool },
+    /// Free all parity, since the disk needs its room.
+    GiveUpCovers,
 }
 
 /// The result of the [`Job`] of the same name.
@@ -111,7 +115,9 @@ pub struct Standing {
     pub save: Option<Save>,
     /// Those that the folders name which it has inherited.
     pub inherited_saves: Vec<Save>,
-    /// Why a file that would name the work of a resize could not be read.
+    /// Those of which its store has a cover.
+    pub covered_saves: Vec<Commit>,
+    /// Why a file that would name a save could not be read.
     pub unread_name: Option<Box<Unread>>,
     /// Its own folder, and those that it has inherited.
     pub seats: Vec<Seat>,
@@ -139,13 +145,12 @@ pub struct JobRunner {
     ledger: Ledger,
     /// The last promise that is known to have reached the folder.
     stored_promise: Epoch,
-    save: Option<Save>,
-    unread_name: Option<Unread>,
+    named: Named,
     /// The ledgers of the folders left by a launch on more machines, which this machine answers for.
     orphans: BTreeMap<u16, Ledger>,
     /// All such folders. One that has lost its ledger may still hold ranks.
     inherited: Vec<u16>,
-    inherited_saves: Vec<(Option<Save>, Option<Unread>)>,
+    inherited_saves: Vec<Named>,
     whole_line: Lineage,
     lost_history: Option<String>,
     /// The last that this runner has made.
@@ -159,6 +164,7 @@ pub struct JobRunner {
     named_data_files: Vec<DataFileId>,
     store: Option<(Arc<Store>, Option<IndexWriter>)>,
     held: Held,
+    scrub: Scrub,
     pub stock: Arc<Stock>,
     /// This machine's share of what its disk has free. A survey reports it.
     pub free_bytes: u64,
@@ -204,11 +210,9 @@ impl JobRunner {
         let newest = orphans.iter().filter(|(_, orphan)| orphan.record > ledger.record).max_by_key(|(_, it)| it.record);
         let (number, newest) = newest.unwrap_or((&machine, &ledger));
         let whole_line = newest.lineage.with_past(&Lineage::read(&folder.sibling(*number)));
-        let (save, unread_name) = Save::newest_in(&folder);
         Ok((
             Self {
-                save,
-                unread_name,
+                named: Save::newest_in(&folder),
                 inherited_saves: inherited.iter().map(|other| Save::newest_in(&folder.sibling(*other))).collect(),
                 free_bytes: u64::MAX,
                 stock: Stock::new(folder.clone(), written_bytes.clone()),
@@ -228,6 +232,7 @@ impl JobRunner {
                 named_data_files: Vec::new(),
                 store: None,
                 held: Held::default(),
+                scrub: Scrub::default(),
                 notices: Vec::new(),
                 written_bytes,
                 flushed_bytes,
@@ -258,13 +263,14 @@ impl JobRunner {
             is_warm: machine == self.machine && (self.adoption.is_some() || self.was_watched),
         };
         let seats: Vec<_> = [(&self.machine, &self.ledger)].into_iter().chain(&self.orphans).map(seat).collect();
-        let inherited_unread = || self.inherited_saves.iter().find_map(|(_, unread)| unread.clone());
+        let inherited_unread = || self.inherited_saves.iter().find_map(|named| named.unread.clone());
         Standing {
             promised: seats.iter().map(|seat| seat.promised).max().unwrap_or(0),
             record: seats.iter().filter_map(|seat| seat.record).max(),
-            save: self.save,
-            inherited_saves: self.inherited_saves.iter().filter_map(|(save, _)| *save).collect(),
-            unread_name: self.unread_name.clone().or_else(inherited_unread).map(Box::new),
+            save: self.named.save,
+            covered_saves: self.store.as_ref().map(|(store, _)| store.covered_saves()).unwrap_or_default(),
+            inherited_saves: self.inherited_saves.iter().filter_map(|named| named.save).collect(),
+            unread_name: self.named.unread.clone().or_else(inherited_unread).map(Box::new),
             seats,
             whole_line: self.whole_line.clone(),
             line_excess: self.whole_line.excess(),
@@ -276,10 +282,10 @@ impl JobRunner {
     pub fn execute(&mut self, epoch: Epoch, job: Job) -> io::Result<Done> {
         let cut = match &job {
             Job::Record(record, _) => record.commit,
-            Job::RecordSave(save) => Some(*save),
+            Job::RecordSave(save, _) => Some(*save),
             _ => None,
         };
-        let cut = cut.map(|cut| (cut.safe_point, matches!(job, Job::RecordSave(_))));
+        let cut = cut.map(|cut| (cut.safe_point, matches!(job, Job::RecordSave(..))));
         match cut.zip(self.only_copy()) {
             Some((cut, store)) => self.record_between_looks(&store, cut, |it| it.carry_out(epoch, job)),
             None => self.carry_out(epoch, job),
@@ -333,7 +339,7 @@ impl JobRunner {
                 self.store.iter().for_each(|(store, _)| store.state().recorded = safe_point);
                 Done::Recorded(safe_point)
             }
-            Job::RecordSave(new) => self.name_save(new).map(|()| Done::Recorded(new.safe_point))?,
+            Job::RecordSave(new, note) => self.name_save(new, &note).map(|()| Done::Recorded(new.safe_point))?,
             Job::Open { processes, save } => Done::Opened(self.open_store(epoch, processes, save)?),
             Job::Seal { ranks } => self.seal(&ranks).map(|is_checked| Done::Sealed { is_checked })?,
             Job::Enrol { machines } => self.enrol(machines).map(|()| Done::Enrolled)?,
@@ -347,7 +353,7 @@ impl JobRunner {
             Job::Settle(commit) => self.settle(commit).map(|()| Done::Settled(commit.safe_point))?,
             Job::SettleSave(save) => {
                 match &self.store {
-                    Some((store, _)) if self.save.is_some_and(|named| named.is_resize()) => {
+                    Some((store, _)) if self.named.save.is_some_and(|named| named.is_resize()) => {
                         store.settle_beside_origin(save)
                     }
                     Some((store, _)) => store.settle_local_save(save)?,
@@ -356,7 +362,7 @@ impl JobRunner {
                 Done::Settled(save.safe_point)
             }
             Job::BeginCover { number, save, base, set, place } => {
-                let named = self.save.filter(|named| named.new == save).zip(self.store.as_ref());
+                let named = self.named.save.filter(|named| named.new == save).zip(self.store.as_ref());
                 let exchange =
                     named.and_then(|(save, (store, _))| store.begin_cover(number, (save, base), (set, place)));
                 Done::CoverBegun(number, exchange.map(Arc::new))
@@ -370,16 +376,17 @@ impl JobRunner {
                 self.store.iter().for_each(|(store, _)| store.end_cover(number, is_whole));
                 Done::CoverEnded
             }
+            Job::GiveUpCovers => self.give_up_covers().map(|()| Done::CoverEnded)?,
         })
     }
 
-    fn name_save(&mut self, new: Commit) -> io::Result<()> {
+    fn name_save(&mut self, new: Commit, note: &SaveNote) -> io::Result<()> {
         let old = self.ledger.record.and_then(|record| record.commit).expect("a save follows a commit");
         let save = Save { old, new };
-        if self.save != Some(save) || (save.is_resize() && self.unread_name.is_some()) {
-            save.write(&self.folder)?;
-            self.save = Some(save);
-            self.unread_name.take_if(|_| save.is_resize());
+        if self.named.save != Some(save) || (save.is_resize() && self.named.unread.is_some()) {
+            save.write(&self.folder, Some(note))?;
+            let unread = self.named.unread.take().filter(|_| !save.is_resize());
+            self.named = Named { save: Some(save), note: Some(note.clone()), unread };
         }
         Ok(())
     }
@@ -405,7 +412,7 @@ impl JobRunner {
         }
         self.ledger.note_reported(commit, &self.folder)?;
         self.remove_orphans()?;
-        if self.save.take().is_none() & self.unread_name.take().is_none() {
+        if matches!(std::mem::take(&mut self.named), Named { save: None, unread: None, .. }) {
             return Ok(());
         }
         // One that stays names an older commit, and is passed over.
@@ -446,6 +453,12 @@ impl JobRunner {
         Ok(())
     }
 
+    /// Reads a little of what its store keeps, and says whether that has ended a pass. An only copy has nothing to be mended from.
+    pub fn scrub(&mut self) -> Option<(Epoch, io::Result<bool>)> {
+        let Some((store, Some(_))) = &self.store else { return None };
+        (!store.can_mend_losses()).then(|| (store.epoch, self.scrub.step(store)))
+    }
+
     /// Call after a commit, before the ranks hear of it. Unless the disk is roomy, frees all that it can, since the next cut needs
     /// that room at once.
     pub fn make_room(&mut self, free_bytes: impl Fn() -> u64) -> io::Result<()> {
@@ -470,12 +483,12 @@ impl JobRunner {
         Some(store.data_files().iter().map(|data_file| data_file.occupied_bytes()).sum())
     }
 
-    /// Frees all parity. Returns whether there was any.
-    pub fn give_up_covers(&mut self) -> io::Result<bool> {
-        match &self.store {
-            Some((store, Some(_))) if store.give_up_covers() => self.tidy().map(|()| true),
-            _ => Ok(false),
+    fn give_up_covers(&mut self) -> io::Result<()> {
+        if matches!(&self.store, Some((store, Some(_))) if store.give_up_covers()) {
+            self.notices.push("parity has been given up, since the disk needs its room".into());
+            self.tidy()?;
         }
+        Ok(())
     }
 
     pub fn tidy(&mut self) -> io::Result<()> {
@@ -530,6 +543,9 @@ impl JobRunner {
         }
         let mut all = self.surveyed.clone();
         all.findings.free_bytes = self.free_bytes;
+        if save.is_some() {
+            (all.findings.stocked_bytes, all.findings.save_note) = (self.stock.bytes(), self.named.note.clone());
+        }
         let is_inherited_by_absent =
             |other: &u16| absent.iter().any(|heir| Folder::inherits(*heir, self.machines, *other));
         let mut theirs =
@@ -552,9 +568,10 @@ impl JobRunner {
             self.ledger.write(&self.folder)?;
         }
         // Perhaps only one machine has noted it, and the seal drops any other that the file here names.
-        save.iter().try_for_each(|save| self.name_save(save.at))?;
+        save.iter().try_for_each(|save| self.name_save(save.at, &save.note))?;
         let origin = commit.map(|_| std::mem::take(&mut self.surveyed.parts)).unwrap_or_default();
-        let covers = Some(std::mem::take(&mut self.surveyed.covers)).filter(|_| save.is_some()).unwrap_or_default();
+        let mut covers = std::mem::take(&mut self.surveyed.covers);
+        covers.retain(|cover| save.as_ref().is_some_and(|save| save.needs_cover_of(cover.name.save.new)));
         let (folder, written_bytes) = (self.folder.clone(), self.written_bytes.clone());
         let store = Store::new(folder, epoch, processes, (commit, save), (origin, covers), written_bytes);
         if self.surveyed.is_unchecked {

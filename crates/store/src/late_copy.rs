@@ -13,6 +13,8 @@ pub enum LateCopy {
     Awaited,
     Arrived(Streams),
     Cut,
+    /// None will come. The rank goes on from a save, so its first commit is a difference from nothing.
+    Lost,
 }
 
 impl State {
@@ -42,7 +44,7 @@ impl Part {
                 let whole = Shipment::whole(shipment.rank, &streams);
                 (shipment.cut.edits, shipment.appended) = (whole.cut.edits, whole.appended);
             }
-            Some(LateCopy::Cut) | None => {}
+            Some(LateCopy::Cut | LateCopy::Lost) | None => {}
         }
         Ok(())
     }

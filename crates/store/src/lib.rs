@@ -9,7 +9,7 @@
 //! | [`Inventory`], [`Findings`] | what a machine has of a commit, and whether it is whole |
 //! | [`Stock`], [`Pass`], [`Request`] | blocks that are copied from a running job, so that the next attempt need not fetch them |
 //! | [`Ledger`], [`Record`], [`Commit`], [`Epoch`] | a machine's promises, and the last commit that it knows |
-//! | [`Save`], [`Resumed`] | a cut beside that commit, which no record names |
+//! | [`Save`], [`Resumed`], [`SaveNote`] | a cut beside that commit, which no record names, and the work that it holds |
 //! | [`Set`], [`Exchange`], [`Rebuild`] | parity over a save, and how a lost machine's ranks are made from it |
 //! | [`Folder`], [`Disk`], [`RealDisk`] | the files, behind a trait so that a simulation can lose writes |
 //! | [`at`], [`is_disk_error`], [`is_full`], [`is_limit`] | errors that name their file |
@@ -52,6 +52,8 @@ mod recap;
 mod record;
 mod remote;
 mod save;
+mod saved_work;
+mod scrub;
 mod shares;
 mod shipment;
 mod shrinkage;
@@ -87,6 +89,7 @@ pub use recap::{FoundRecap, Recap};
 pub use record::{Commit, Epoch, Record};
 pub use remote::{RemoteFiles, is_local};
 pub use save::{Resumed, Save, number_beside};
+pub use saved_work::{SaveNote, SavedWork};
 pub use shipment::{Kind, Shipment};
 pub use stake::{Results, Stake};
 pub use stall_detector::StallDetector;

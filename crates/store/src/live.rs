@@ -228,7 +228,9 @@ impl Store {
                 Some(_) => saved.take(),
                 None => state.settled.and(state.origin.get(&rank).cloned()),
             };
-            let late_copy = (base.is_none() && state.settled.is_some()).then_some(LateCopy::Awaited);
+            let is_lost = self.save.as_ref().is_some_and(|save| save.uncommitted.binary_search(&rank).is_ok());
+            let late_copy = if is_lost { LateCopy::Lost } else { LateCopy::Awaited };
+            let late_copy = (base.is_none() && state.settled.is_some()).then_some(late_copy);
             let (mut base, mut fallback) = (base.unwrap_or_default(), None);
             if let Some(saved) = saved {
                 (fallback, base) = (Some(Fallback::new(base, &saved)), saved);

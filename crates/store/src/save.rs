@@ -1,7 +1,6 @@
 //! Cuts that no record names.
 //!
-//! A *save* stands beside the last commit, which stays whole in both of its copies. A small file names the newest. If that file
-//! or any of its ranks is lost, so is only the work since the commit.
+//! A *save* stands beside the last commit, which stays whole in both of its copies. A small file in each folder names the newest.
 //!
 //! | a save | is made | copies |
 //! | --- | --- | --- |
@@ -20,13 +19,14 @@ use super::format::Chain;
 use super::index::{Entry, IndexReader};
 use super::inventory::Unread;
 use super::record::Commit;
+use super::saved_work::SaveNote;
 
 /// The files that name a save at another P, and one at the same.
 pub const PROVISIONAL: &str = "provisional";
 pub const LOCAL_SAVE: &str = "local-save";
 
 /// More than the file ever takes.
-const MOST_BYTES: u64 = 256;
+const MOST_BYTES: u64 = 4096;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Save {
@@ -42,6 +42,28 @@ pub struct Resumed {
     pub at: Commit,
     /// Those of its ranks that this machine is to hold, in order.
     pub ranks: Vec<u32>,
+    /// Those that it keeps of which no machine has the commit any more, in order.
+    pub uncommitted: Vec<u32>,
+    /// For a folder that does not name the save yet.
+    pub note: SaveNote,
+    /// The newest save whose parity the members have in full. Any other cover is of no more use, but one of `at` itself.
+    pub whole_cover: Option<Commit>,
+}
+
+/// What a folder's files say of its newest save.
+#[derive(Clone, Default)]
+pub(super) struct Named {
+    pub save: Option<Save>,
+    pub note: Option<SaveNote>,
+    /// Why one of them could not be read.
+    pub unread: Option<Unread>,
+}
+
+impl Resumed {
+    /// While no cover is known to be whole, any may be the one that the machines away have too.
+    pub(super) fn needs_cover_of(&self, save: Commit) -> bool {
+        self.whole_cover.is_none_or(|whole| save == whole || save == self.at)
+    }
 }
 
 impl Save {
@@ -53,29 +75,32 @@ impl Save {
         if self.is_resize() { PROVISIONAL } else { LOCAL_SAVE }
     }
 
-    /// The newest that a folder names, since making one drops all others. Only a resize's work is waited for if its name
-    /// cannot be read, so only that error is returned.
-    pub(super) fn newest_in(folder: &Folder) -> (Option<Self>, Option<Unread>) {
-        let (resize, local) = (Self::read(folder, PROVISIONAL), Self::read(folder, LOCAL_SAVE));
-        let unread = resize.as_ref().err().map(Unread::from);
-        ([resize, local].into_iter().flatten().flatten().max_by_key(|save| save.new), unread)
+    /// The newest that a folder names, since making one drops all others.
+    pub(super) fn newest_in(folder: &Folder) -> Named {
+        let files = [PROVISIONAL, LOCAL_SAVE].map(|name| Self::read(folder, name));
+        let unread = files.iter().find_map(|file| file.as_ref().err()).map(Unread::from);
+        let (save, note) = files.into_iter().flatten().flatten().max_by_key(|(save, _)| save.new).unzip();
+        Named { save, note: note.flatten(), unread }
     }
 
     /// `None` if the file is missing or damaged. One that merely cannot be read may be the only name of saved work.
-    fn read(folder: &Folder, name: &str) -> io::Result<Option<Self>> {
+    fn read(folder: &Folder, name: &str) -> io::Result<Option<(Self, Option<SaveNote>)>> {
         let read = || {
             let Some(file) = folder.find(name)? else { return Ok(None) };
             let mut bytes = vec![0; file.bytes()?.min(MOST_BYTES) as usize];
             file.read_at(&mut bytes, 0)?;
-            Chain::default().pop(&mut &bytes[..]).map(Some).ok_or_else(|| file.damage("it fails its checksum"))
+            let (mut chain, mut rest) = (Chain::default(), &bytes[..]);
+            let save = chain.pop(&mut rest).ok_or_else(|| file.damage("it fails its checksum"))?;
+            Ok(Some((save, chain.pop(&mut rest))))
         };
         let unless_damaged = |error| if proves_damage(&error) { Ok(None) } else { Err(error) };
         read().or_else(|error| unless_damaged(error).and_then(|_| read())).or_else(unless_damaged)
     }
 
-    pub(super) fn write(&self, folder: &Folder) -> io::Result<()> {
-        let mut bytes = Vec::new();
-        Chain::default().push(&mut bytes, self);
+    pub(super) fn write(&self, folder: &Folder, note: Option<&SaveNote>) -> io::Result<()> {
+        let (mut chain, mut bytes) = (Chain::default(), Vec::new());
+        chain.push(&mut bytes, self);
+        note.inspect(|note| chain.push(&mut bytes, note));
         folder.replace(self.file_name(), |file| file.write_at(&bytes, 0)).map(drop)
     }
 }

@@ -113,7 +113,7 @@ impl Attempt {
 
     fn settle_local_save(&mut self) {
         let save = Commit { epoch: self.record.epoch, safe_point: self.safe_point, round: 0, processes: RANKS };
-        for job in [Job::Sync, Job::RecordSave(save), Job::SettleSave(save)] {
+        for job in [Job::Sync, Job::RecordSave(save, Default::default()), Job::SettleSave(save)] {
             self.runner.execute(save.epoch, job).unwrap();
         }
         self.runner.look_after().unwrap();
@@ -224,7 +224,16 @@ fn a_file_that_the_old_commit_shares_with_a_provisional_one_outlives_that() {
         let Done::Opened(store) = runner
             .execute(
                 epoch,
-                Job::Open { processes: RANKS, save: provisional.map(|at| Resumed { at, ranks: (0..RANKS).collect() }) },
+                Job::Open {
+                    processes: RANKS,
+                    save: provisional.map(|at| Resumed {
+                        at,
+                        ranks: (0..RANKS).collect(),
+                        uncommitted: Vec::new(),
+                        note: Default::default(),
+                        whole_cover: None,
+                    }),
+                },
             )
             .unwrap()
         else {
@@ -239,7 +248,7 @@ fn a_file_that_the_old_commit_shares_with_a_provisional_one_outlives_that() {
         let mut attempt = Attempt { runner, store, record, safe_point: counter };
         attempt.write("new", b"a provisional one");
         let new = Commit { epoch, safe_point: attempt.safe_point, round: 0, processes: RANKS };
-        for job in [Job::Sync, Job::RecordSave(new), Job::SettleSave(new)] {
+        for job in [Job::Sync, Job::RecordSave(new, Default::default()), Job::SettleSave(new)] {
             attempt.runner.execute(epoch, job).unwrap();
         }
         attempt.runner.tidy().unwrap();

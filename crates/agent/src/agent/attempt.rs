@@ -386,6 +386,7 @@ impl Attempt {
         view.is_disk_roomy &= self.store.is_some();
         // Ranks say whether they are building only once they have read their state back.
         let has_restored = view.rearmost.is_some_and(|(safe_point, _)| safe_point > 0);
+        view.is_restoring = !has_restored && !self.crew.ranks().is_empty() && view.stage < CrewStage::Done;
         self.is_parity_in_the_way |= is_beat && has_restored && room.is_parity_in_the_way();
         if is_beat && has_restored && self.has_extra_ranks {
             self.check_growth(fixtures, room, view);

@@ -76,7 +76,7 @@ impl DiskRoom {
         let (Self { is_building, free_bytes, stored_bytes, .. }, cut_bytes) = (*self, self.copies * self.save_bytes);
         let lacks_room_beside_plan = |bytes| self.is_evaluating && self.lacks_room_for_copies_and(bytes);
         (view.is_building, view.is_pruning) = (is_building, is_building && self.is_pruning);
-        view.is_disk_tight = stored_bytes + 2 * cut_bytes > free_bytes;
+        view.is_disk_tight = stored_bytes + 2 * cut_bytes > free_bytes || self.lacks_room_for_copies_and(cut_bytes);
         view.is_disk_roomy = free_bytes / ROOMY_DISK_STATES > stored_bytes + cut_bytes;
         view.bars_cuts =
             (is_building && self.passes_spare(stored_bytes + cut_bytes)) || lacks_room_beside_plan(cut_bytes);

@@ -17,6 +17,7 @@ use hashferry_store::{
 
 use super::fixtures::Fixtures;
 use super::input::Input;
+use super::scrubbing::Scrubbing;
 use crate::bounds::{FLUSH_INTERVAL, FREE_SPACE_INTERVAL, disk_patience};
 use crate::identity::{Check, forget_accepted_after};
 use crate::launcher_messages::ToLauncher;
@@ -34,7 +35,6 @@ enum Task {
     LookAtFiles(Epoch, u64),
     Lend(Epoch, Surveyed),
     DropStock,
-    GiveUpParity,
     StoreHosts(Arc<HostList>),
     /// The job has so many places now, and so many of them write to this disk.
     NoteHosts(u16, u64),
@@ -181,6 +181,7 @@ impl DiskThread {
             folder_bytes: Arc::default(),
             disk_sharers: disk_sharers(site),
             next_look: Instant::now(),
+            scrubbing: Scrubbing::after_a_check(),
             seat,
             patience: disk_patience(site.launch.timeout),
         };
@@ -226,10 +227,6 @@ impl DiskThread {
     /// Brings `folder_bytes` up to date.
     pub fn measure_folder(&self) {
         let _ = self.jobs.send(Task::MeasureFolder);
-    }
-
-    pub fn give_up_parity(&self) {
-        let _ = self.jobs.send(Task::GiveUpParity);
     }
 
     pub fn drop_stock(&self) {
@@ -284,6 +281,7 @@ struct Worker {
     folder_bytes: Arc<AtomicU64>,
     disk_sharers: u64,
     next_look: Instant,
+    scrubbing: Scrubbing,
     /// For how long deleted files wait for room.
     patience: Duration,
     seat: Option<Seat>,
@@ -354,11 +352,6 @@ impl Worker {
                     self.inbox.send(Input::LookedAtFiles(epoch, look));
                 }
                 Ok(Task::Lend(epoch, commits)) => lend(&self.folder, &self.inbox, epoch, commits),
-                Ok(Task::GiveUpParity) => {
-                    if self.runner.give_up_covers()? {
-                        (self.tell)("parity has been given up, since the disk needs its room".into());
-                    }
-                }
                 Ok(Task::StoreHosts(list)) if self.free_bytes.is_some() => stored_hosts::store(&self.folder, &list)?,
                 Ok(Task::StoreHosts(_)) => {}
                 Ok(Task::NoteHosts(places, sharers)) => (self.runner.machines, self.disk_sharers) = (places, sharers),
@@ -368,6 +361,9 @@ impl Worker {
                 Err(RecvTimeoutError::Disconnected) => return Ok(()),
             }
             self.runner.look_after()?;
+            if let Some((epoch, error)) = self.folder.routinely(|| self.scrubbing.step(&mut self.runner)) {
+                self.inbox.send(Input::Checked(epoch, Err(error)));
+            }
             self.folder.calls.close_files();
             if self.free_bytes.is_some() && Instant::now() >= self.next_look {
                 self.folder.clone().routinely(|| self.check_files())?;
@@ -424,6 +420,9 @@ impl Worker {
             absent.extend(self.folder.counted(|| folders.set_aside()));
         }
         let done = self.runner.execute(epoch, job)?;
+        if matches!(done, Done::Sealed { .. }) {
+            self.scrubbing = Scrubbing::after_a_check();
+        }
         if matches!(done, Done::Settled(_)) {
             self.runner.make_room(|| free_bytes_at(&self.folder) / self.disk_sharers)?;
         }

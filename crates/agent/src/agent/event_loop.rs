@@ -609,6 +609,11 @@ impl<'a> Agent<'a> {
                 (Purpose::Rebuild(epoch), Some(attempt)) if epoch == attempt.epoch => {
                     attempt.copier.serve_rebuild(greeting.from.machine, stream, attempt.inventory.clone());
                 }
+                (Purpose::Rebuild(epoch), _) => {
+                    if let Some(lender) = self.lender.as_ref().filter(|lender| lender.epoch == epoch) {
+                        lender.serve_rebuild(greeting.from.machine, stream);
+                    }
+                }
                 (Purpose::Ping, _) => _ = Pinger::answer(stream, self.config.timeout),
                 (Purpose::Fetch(epoch), Some(attempt)) if epoch == attempt.epoch => {
                     attempt.copier.serve_fetch(greeting.from.machine, stream, attempt.inventory.clone());

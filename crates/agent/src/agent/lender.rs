@@ -1,4 +1,4 @@
-//! Lets the members of an attempt fetch ranks from a machine that it leaves out.
+//! Lets the members of an attempt fetch ranks and parity from a machine that it leaves out.
 
 use std::net::TcpStream;
 use std::sync::Arc;
@@ -22,6 +22,10 @@ impl Lender {
 
     pub fn serve_fetch(&self, to: u16, stream: TcpStream) {
         self.copier.serve_fetch(to, stream, self.inventory.clone());
+    }
+
+    pub fn serve_rebuild(&self, to: u16, stream: TcpStream) {
+        self.copier.serve_rebuild(to, stream, self.inventory.clone());
     }
 
     /// Call it once a beat.

@@ -9,6 +9,7 @@ mod fixtures;
 mod gauge;
 mod input;
 mod lender;
+mod scrubbing;
 mod sizing;
 mod stage;
 mod status_writer;

@@ -3,16 +3,17 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use hashferry_control::Level;
 use hashferry_store::{Adoption, Commit, Epoch, Point, Record, uneven_safe_points};
 
 use super::Loans;
 use super::going_back::{Lack, RecapFrom};
+use super::holders::{self, Doubts};
 use super::returns::{self, Change, Returns};
+use super::saves::Search;
 use super::slow::Relief;
 use super::stop::{self, Stop};
-use super::survey::{self, Beside, Judgement};
-use super::{covers, late_copies, stake, summary};
+use super::survey::{self, Judgement};
+use super::{late_copies, stake, summary};
 use crate::agreement::Agreement;
 use crate::blame::{self, Diagnosis, Finding, Scene};
 use crate::bounds::{ASSUMED_BYTES_PER_SECOND, REPEATED_SAFE_POINTS, RESTART_PASSES, stop_patience};
@@ -37,6 +38,8 @@ pub enum Turn {
     Crowded(String),
     /// The same, for lack of some ranks, unless the job builds again.
     LacksRanks(String),
+    /// The same, for lack of a save that other machines may hold.
+    AwaitHolders(Box<holders::Wait>),
     /// Start another attempt, through nobody's fault.
     Regroup,
     /// The same, with no ranks or copies on this member, for this reason.
@@ -62,15 +65,6 @@ fn have_whole_list(works: &Works<'_>, directive: &Directive) -> bool {
     do_lists_agree(works) && works.iter().all(|(_, work)| work.crew.offer.has_heard(&directive.list))
 }
 
-/// A rank may have failed on damaged bytes, which the next attempt would fetch from the other copy. Its machine's check will tell.
-fn sure_failure(work: &Work) -> Option<&Error> {
-    let may_be_damage = |error: &Error| !matches!(error.kind, ErrorKind::Budget | ErrorKind::Limit);
-    work.crew
-        .failure
-        .as_ref()
-        .filter(|error| !(work.is_unchecked && work.stage >= Stage::Welcomed && may_be_damage(error)))
-}
-
 pub struct Attempt {
     pub config: Arc<Config>,
     pub epoch: Epoch,
@@ -84,7 +78,7 @@ pub struct Attempt {
     pub sick: Vec<Ident>,
     /// The job has another layout to fall back on.
     pub is_move: bool,
-    pub may_avoid_cuts: bool,
+    pub may_stand_aside: bool,
     /// Enough is known of the memory to try an attempt without the members that ask to leave.
     pub may_let_go: bool,
     /// Since when rank 0 has waited for a request, and after which safe point.
@@ -94,19 +88,25 @@ pub struct Attempt {
     /// Where each rank of the adopted commit can be had.
     sources: Arc<Vec<u16>>,
     /// The save beside it, from which the ranks go on.
-    save: Option<Commit>,
+    pub save: Option<Commit>,
+    pub doubts: Doubts,
+    pub has_seen_parity: bool,
+    /// See [`super::Leader`].
+    pub lacks_save_since: Option<Duration>,
+    /// The survey has shown that the job need wait for no other machine's bytes.
+    pub has_every_rank: bool,
     /// Why the newest commit is given up, if it is.
     pub loss: Option<String>,
     /// What to build again from, if the commit proves to lack ranks.
     pub recap: Option<RecapFrom>,
     /// The ledgers name a commit at this P, beside which local saves can stand.
-    has_fallback: bool,
+    pub has_fallback: bool,
     /// The round of a lost local save, if that was all that its attempt had saved. Disks may go on being lost as often, so
     /// until a commit has reached it, each cut is a commit.
-    lost_round: Option<u64>,
+    pub lost_round: Option<u64>,
     /// What the survey has found of parity, until the ranks run.
-    covering: Covering,
-    has_parity_sets: bool,
+    pub covering: Covering,
+    pub parity_sets: Vec<Vec<u16>>,
     resumed_from_round: u64,
     resumed_from_safe_point: u64,
     /// An earlier attempt or launch has been cut short, or at least has run.
@@ -120,7 +120,7 @@ pub struct Attempt {
     has_newcomers: bool,
     agreement: Agreement,
     diagnosis: Diagnosis,
-    pacer: Pacer,
+    pub pacer: Pacer,
     loss_warnings: LossWarnings,
     pub returns: Returns,
     stop: Stop,
@@ -140,7 +140,7 @@ impl Attempt {
     ) -> Self {
         Self {
             covering: Covering::default(),
-            has_parity_sets: config.pace == Pace::Timed && !layout.parity_sets().is_empty(),
+            parity_sets: if config.pace == Pace::Timed { layout.parity_sets() } else { Vec::new() },
             layout: Arc::new(layout),
             pacer: Pacer::new(config.pace, now),
             loss_warnings: LossWarnings::default(),
@@ -150,13 +150,17 @@ impl Attempt {
             used_lenders: Vec::new(),
             sick: Vec::new(),
             is_move: false,
-            may_avoid_cuts: false,
+            may_stand_aside: false,
             may_let_go: false,
             idle_since: None,
             began: now,
             fingerprint: [0; 32],
             sources: Arc::default(),
             save: None,
+            doubts: Doubts::default(),
+            has_seen_parity: false,
+            lacks_save_since: None,
+            has_every_rank: false,
             loss: None,
             recap,
             has_fallback: false,
@@ -237,8 +241,6 @@ impl Attempt {
         if works.len() < members.len() {
             return Turn::Stay;
         }
-        directive.commits.is_checked =
-            works.iter().all(|(_, work)| work.stage >= Stage::Prepared && !work.is_unchecked);
         let offers = works.iter().map(|(report, work)| (report.from.machine, &work.crew.offer));
         if let Err(error) = self.agreement.merge(&self.config, offers, &mut directive.list) {
             return Turn::End(Err(error));
@@ -277,7 +279,8 @@ impl Attempt {
         let failures = || works.iter().filter_map(|(_, work)| work.crew.failure.as_ref());
         let is_refused = failures().next().is_some() && failures().all(|error| error.kind == ErrorKind::Budget);
         let is_whole = works.len() == self.members.len();
-        if !is_refused || !is_whole || directive.phase != Phase::Run || self.count_votes(works, directive).is_err() {
+        if !is_refused || !is_whole || directive.phase != Phase::Run || self.count_votes(works, directive, now).is_err()
+        {
             return false;
         }
         // The others may have gone on to a cut that a failed rank will never make.
@@ -296,7 +299,7 @@ impl Attempt {
         is_beat: bool,
     ) -> Option<Turn> {
         let config = &*self.config;
-        if let Some(error) = works.iter().find_map(|(_, work)| sure_failure(work).cloned()) {
+        if let Some(error) = works.iter().find_map(|(_, work)| work.crew.failure.clone()) {
             let refused_request = works.iter().find_map(|(_, work)| work.crew.refused_request.clone());
             // A failure that no rank has reported is the kernel's doing.
             let is_for_crowding = |(report, Work { crew, .. }): &(&Report, &Work)| {
@@ -414,7 +417,7 @@ impl Attempt {
                     .iter()
                     .all(|(_, work)| work.found.as_ref().is_some_and(|found| *found.0 == (commit, save))) =>
             {
-                if *lenders != self.lenders && recovery::sources(survey::to_fetch(commit, save), works, &[]).is_err() {
+                if self.must_ask_lenders(((commit, save), lenders), (membership, works), directive, now) {
                     return Ok(Phase::Survey {
                         wants_recap,
                         commit,
@@ -426,7 +429,7 @@ impl Attempt {
                 let loans = self.loans(lenders, (commit, save), membership).ok_or(Turn::Stay)?;
                 self.review_rebuild(membership, now);
                 self.check_layout(commit, works, &loans, membership, now)?;
-                self.judge_survey(commit, save, works, &loans, directive)?
+                self.judge_survey((commit, save), (membership, works, &loans), directive, now)?
             }
             Phase::Adopt(ref adoption) if have(Stage::Adopted) => {
                 self.has_newcomers = !adoption.newcomers.is_empty();
@@ -443,6 +446,11 @@ impl Attempt {
             Phase::Prepare(_) if !have(Stage::Prepared) => {
                 return Err(if self.is_held_up_by_joiners(works, directive, now) { Turn::Regroup } else { Turn::Stay });
             }
+            Phase::Prepare(_)
+                if works.iter().any(|(_, it)| it.is_unchecked) && !Mutation::ResumeUnchecked.is_active() =>
+            {
+                return Err(Turn::Stay);
+            }
             Phase::Prepare(_) if self.has_newcomers => Phase::Enrol,
             Phase::Prepare(_) | Phase::Enrol
                 if have(if self.has_newcomers { Stage::Enrolled } else { Stage::Prepared }) =>
@@ -455,12 +463,12 @@ impl Attempt {
             }
             Phase::Start(_) if have(Stage::Started) => {
                 (self.pacer, self.start_time) = (Pacer::new(self.config.pace, now), Some(now - self.began));
-                directive.movers.clear();
                 self.pacer.covering = std::mem::take(&mut self.covering);
                 self.pacer.covering.has_been_used = directive.experience.has_saved_build;
                 self.pacer.prices = directive.experience.prices;
                 directive.refused_request.take().inspect(|(id, _)| directive.experience.refused = Some(*id));
-                self.pacer.inherit_local_saves(directive.experience.locally_saved_time);
+                self.pacer.saved_work = directive.commits.work;
+                self.pacer.awaits_restore = self.has_local_save(directive);
                 if self.is_restart {
                     let fruitless = directive.fruitless_failures().max(self.fruitless);
                     self.pacer.hurry(fruitless, directive.experience.respite);
@@ -497,13 +505,10 @@ impl Attempt {
         let commit = self.save.or(recorded);
         let fallback = recorded.filter(|recorded| recorded.processes == self.config.processes);
         self.has_fallback = fallback.is_some();
-        match fallback.zip(self.save) {
-            Some((Commit { round, .. }, save)) => {
-                directive
-                    .notices
-                    .push(format!("round {} is a local save; the last commit is of round {round}", save.round));
-            }
-            None => directive.experience.locally_saved_time = Duration::ZERO,
+        if let Some((Commit { round, .. }, save)) = fallback.zip(self.save) {
+            directive
+                .notices
+                .push(format!("round {} is a local save; the last commit is of round {round}", save.round));
         }
         let continued = commit.filter(|commit| commit.processes == self.config.processes);
         self.resumed_from_safe_point = continued.map_or(0, |commit| commit.safe_point);
@@ -573,52 +578,38 @@ impl Attempt {
         now: Duration,
     ) -> Result<(), Turn> {
         let Ok(sources) = recovery::sources(commit, works, loans) else { return Ok(()) };
-        self.find_cut_borrower(&sources, membership, now).filter(|_| self.may_avoid_cuts).map_or(Ok(()), Err)
+        self.find_cut_borrower(&sources, membership, now).filter(|_| self.may_stand_aside).map_or(Ok(()), Err)
     }
 
     fn judge_survey(
         &mut self,
-        commit: Commit,
-        save: Option<Commit>,
-        works: &Works<'_>,
-        loans: &Loans,
+        (commit, save): (Commit, Option<Commit>),
+        (membership, works, loans): (&Membership, &Works<'_>, &Loans),
         directive: &mut Directive,
+        now: Duration,
     ) -> Result<Phase, Turn> {
         directive.has_stored_recap = works.iter().any(|(_, work)| work.findings.has_recap);
-        match survey::judge(&self.config, &self.layout, commit, works, loans) {
-            Judgement::Whole { mut sources, notices } => {
-                returns::prefer_stocked_sources(&mut sources, works, directive);
-                let may_rebuild = directive.spoilt_save != save;
-                let judge =
-                    |new| survey::judge_beside(&self.config, &self.layout, (commit, new), may_rebuild, works, loans);
-                let beside = || save.map(judge);
-                match survey::judge_names(&self.config, &self.layout, commit, works).or_else(beside) {
-                    Some(Beside::Whole(more, rebuilds)) => {
-                        sources.extend(more);
-                        directive.rebuilds = Arc::new(rebuilds);
-                        self.save = save;
-                    }
-                    Some(Beside::Wait(why)) => return Err(Turn::TooFew(why)),
-                    Some(Beside::End(error)) => return Err(Turn::End(Err(error))),
-                    Some(Beside::Gone { next: Some(next) }) => return Ok(self.survey(commit, Some(next))),
-                    Some(Beside::Gone { next: None }) | None => {}
-                }
-                if commit.processes == self.config.processes && save.is_some() {
-                    self.note_saves(commit, works, directive);
-                } else if commit.processes != self.config.processes {
-                    let resumed = (commit, self.save.unwrap_or(commit));
-                    directive.notices.extend(survey::note_inherited(&self.config, resumed, works));
-                    directive.notices.extend(covers::note_rebuilds(&directive.rebuilds));
-                }
-                directive.notices.extend(notices);
-                self.take_up_loans(&sources, &mut directive.notices);
-                self.sources = Arc::new(sources);
-                directive.late_ranks = Arc::new(late_copies::choose(&self.config, &self.layout, commit, works));
-                self.relief.note_survey(&self.layout, works);
-                self.tell_loss(Some(commit), directive);
-                let resize = self.save.filter(|new| new.processes != commit.processes);
-                Ok(Phase::Adopt(Arc::new(Adoption { provisional: resize, ..self.adoption(Some(commit), works) })))
+        let judgement = survey::judge(&self.config, &self.layout, commit, works, loans);
+        if let Some((mut sources, notices)) =
+            survey::beneath_a_save(&self.config, (commit, save), &judgement, works, loans)
+        {
+            returns::prefer_stocked_sources(&mut sources, works, directive);
+            match self.search_saves((commit, save), (membership, works, loans), directive, now)? {
+                Search::Found(more) => sources.extend(more),
+                Search::Next(next) => return Ok(self.survey(commit, Some(next))),
+                Search::Over => {}
             }
+            if self.save.is_some() || matches!(judgement, Judgement::Whole { .. }) {
+                self.accept_save(commit, (membership, works), directive, now)?;
+                directive.notices.extend(notices);
+                return Ok(self.adopt(commit, sources, works, directive));
+            }
+            if self.config.can_rebuild(directive) {
+                self.leave_newer_saves(commit, (membership, works), now)?;
+            }
+        }
+        match judgement {
+            Judgement::Whole { .. } => unreachable!("a commit that is whole has been adopted"),
             Judgement::End(error) => Err(Turn::End(Err(error))),
             Judgement::Wait(why) => self.do_without(commit, (why, Lack::Away), works, directive),
             Judgement::Lost(what) => self.do_without(commit, (what, Lack::Gone), works, directive),
@@ -628,22 +619,14 @@ impl Attempt {
         }
     }
 
-    /// Call it once it is known which save the ranks go on from, if any.
-    fn note_saves(&mut self, commit: Commit, works: &Works<'_>, directive: &mut Directive) {
-        let (resumed, notices) = (self.save.unwrap_or(commit), &mut directive.notices);
-        if directive.spoilt_save.is_some_and(|spoilt| spoilt > resumed) {
-            notices.push("warning: ranks that were rebuilt from parity have failed their checksums".into());
-        }
-        if let Some(lost) = survey::named_beside(&self.config, commit, works).max().filter(|save| *save > resumed) {
-            notices.push(format!("some ranks lack their local save; going back to round {}", resumed.round));
-            self.lost_round = Some(lost.round).filter(|_| lost.epoch != resumed.epoch);
-            directive.experience.locally_saved_time = Duration::ZERO;
-        }
-        notices.extend(covers::note_rebuilds(&directive.rebuilds));
-        let has_covers = self.save.is_some() && covers::covered_saves(works).next().is_some();
-        let covered = covers::intact_save(&self.layout, works).filter(|_| has_covers);
-        // Until it has parity in the new sets, one more loss would cost the whole build.
-        self.covering = Covering::resumed(self.save, covered, has_covers, self.lost_round);
+    fn adopt(&mut self, commit: Commit, sources: Vec<u16>, works: &Works<'_>, directive: &mut Directive) -> Phase {
+        self.take_up_loans(&sources, directive);
+        self.sources = Arc::new(sources);
+        directive.late_ranks = Arc::new(late_copies::choose(&self.config, &self.layout, commit, works));
+        self.relief.note_survey(&self.layout, works);
+        self.tell_loss(Some(commit), directive);
+        let resize = self.save.filter(|new| new.processes != commit.processes);
+        Phase::Adopt(Arc::new(Adoption { provisional: resize, ..self.adoption(Some(commit), works) }))
     }
 
     fn run(
@@ -656,7 +639,7 @@ impl Attempt {
         is_beat: bool,
     ) -> Result<Phase, Turn> {
         let committed_before = directive.commits.committed;
-        self.count_votes(works, directive).map_err(|error| Turn::End(Err(error)))?;
+        self.count_votes(works, directive, now).map_err(|error| Turn::End(Err(error)))?;
         let crews: Vec<_> = works.iter().map(|(_, work)| &work.crew).collect();
         directive.commits.roll_call = crate::RollCall::of_all(crews.iter().map(|crew| crew.roll_call));
         let committed = directive.commits.committed.filter(|point| Some(*point) != committed_before);
@@ -672,25 +655,27 @@ impl Attempt {
         if let Some(notice) = notice.filter(|notice| !directive.notices.contains(notice)) {
             directive.notices.push(notice);
         }
-        let is_checked = directive.commits.is_checked;
-        self.carries_the_job |=
-            directive.commits.committed.is_some() || (is_checked && crews.iter().any(|crew| crew.is_idle));
-        (self.pacer.covering.has_sets, self.pacer.covering.has_commit) = (self.has_parity_sets, self.has_fallback);
-        let safe_round = directive.progress.committed_round.max(self.pacer.covering.covered_round());
+        self.carries_the_job |= directive.commits.committed.is_some() || crews.iter().any(|crew| crew.is_idle);
+        (self.pacer.covering.has_sets, self.pacer.covering.has_commit) =
+            (!self.parity_sets.is_empty(), self.has_fallback);
+        let covered_round = directive.commits.parity.covered.map_or(0, |save| save.round);
+        let safe_round = directive.progress.committed_round.max(covered_round);
         let has_room = self.pacer.covering.has_been_used || !crews.iter().any(|crew| crew.is_disk_tight);
         self.pacer.may_save_locally =
             self.pacer.uses_parity() || (self.has_fallback && self.lost_round <= Some(safe_round) && has_room);
         self.pacer.note_fault(directive.waiting.is_some(), now);
-        // A machine that asks to leave may go only after the first commit without it.
-        let is_awaited = !self.carries_the_job
-            && is_checked
-            && now - self.began > self.config.lull()
-            && membership.fresh(now, self.config.lull()).any(|it| it.wants_to_leave);
+        // A machine that asks to leave may go only once a cut without it outlasts another loss.
+        let lull = self.config.lull();
+        let leavers = || membership.fresh(now, lull).filter(|it| it.wants_to_leave);
+        let rests_on_leaver = !self.needs_no_others(directive) && leavers().any(|it| !self.members.contains(&it.from));
+        let is_awaited =
+            now - self.began > lull && (rests_on_leaver || (!self.carries_the_job && leavers().count() > 0));
         let is_awaited = is_awaited || (directive.commits.is_owed && !lacks_room_for_copies);
-        // Without parity, a local save has its room already, and must still get its second copies.
+        // A local save that was never meant for parity has its room already, and must still get its second copies.
         let is_barred = match lacks_room_for_copies {
             true => self.pacer.lacks_disk(&crews),
-            false => crews.iter().any(|crew| crew.bars_cuts) && !self.has_local_save(directive),
+            false if self.has_local_save(directive) => self.pacer.covering.is_large() && self.pacer.lacks_disk(&crews),
+            false => crews.iter().any(|crew| crew.bars_cuts),
         };
         let need = match may_save && !is_awaited {
             true => Need::Cut,
@@ -698,11 +683,11 @@ impl Attempt {
             false => Need::Commit,
         };
         let need = ((is_urgent || is_awaited) && !is_barred).then_some(need);
+        self.pacer.is_ending = is_urgent;
         self.pacer.step(&mut directive.commits, &crews, need, now);
         self.cover(works, &crews, directive);
         directive.experience.gain = self.pacer.gain();
         directive.experience.has_saved_build = self.pacer.covering.has_been_used;
-        directive.experience.locally_saved_time = self.pacer.locally_saved_time();
         if is_beat {
             directive.commits.idle_time = self.pacer.idle_time();
             (directive.experience.respite, directive.experience.prices) = (self.pacer.respite(now), self.pacer.prices);
@@ -710,16 +695,24 @@ impl Attempt {
             self.restore_time = Duration::from_secs_f64(bytes / ASSUMED_BYTES_PER_SECOND);
         }
         self.warn_of_loss(works, directive, is_urgent && is_barred, now);
-        if crews.iter().all(|crew| crew.stage >= CrewStage::Done) && have_whole_list(works, directive) && is_checked {
+        if crews.iter().all(|crew| crew.stage >= CrewStage::Done) && have_whole_list(works, directive) {
             return Ok(Phase::Finish);
         }
         let is_at_rest = self.is_at_rest(&crews, directive, now);
         directive.commits.mending.step(&crews, is_urgent && is_at_rest);
         let is_safe = (is_at_rest && directive.commits.mending.is_whole(&crews))
-            || (self.pacer.has_caught_up()
-                && !(need == Some(Need::Parity) && self.pacer.is_covering(&directive.commits)))
+            || (self.pacer.has_caught_up() && !self.pacer.awaits_cover(&directive.commits))
             || (self.returns.ends_at_answer && !wants_stop)
             || (is_barred && !self.pacer.is_cutting());
+        let is_in_vain = is_barred || (self.pacer.has_caught_up() && !self.pacer.is_covering(&directive.commits));
+        if rests_on_leaver
+            && is_in_vain
+            && !wants_stop
+            && !self.needs_no_others(directive)
+            && leavers().any(|it| !membership.cannot_run_ranks(it, now))
+        {
+            return Err(Turn::Crowded("the others have too little disk to protect the build".into()));
+        }
         // Ranks that crash as they start may ask for a request first, so that alone is no progress.
         if self.idle_since.is_some_and(|(since, _)| now - since >= self.config.timeout) && directive.waiting.is_none() {
             directive.forgive();
@@ -728,13 +721,7 @@ impl Attempt {
         Err(match is_urgent && (is_safe || is_overdue) {
             true if wants_stop => Turn::Stop,
             // A new attempt forgets this one's commits, so the last of them is announced first.
-            true if directive.commits.committed == committed_before => {
-                if self.has_local_save(directive) {
-                    directive.movers =
-                        self.members.iter().copied().filter(|it| self.relief.moves(it.machine)).collect();
-                }
-                Turn::Regroup
-            }
+            true if directive.commits.committed == committed_before => Turn::Regroup,
             _ => Turn::Stay,
         })
     }
@@ -744,7 +731,9 @@ impl Attempt {
         let Directive { commits, notices, .. } = directive;
         let number = commits.parity.order.map(|order| order.number);
         let outcome = |work: &Work| work.cover.filter(|(own, _)| Some(*own) == number).map(|(_, is_stored)| is_stored);
-        self.pacer.cover(commits, crews, &Vec::from_iter(works.iter().map(|(_, work)| outcome(work))));
+        let holders = |save| works.iter().filter(|(report, _)| report.standing.covered_saves.contains(&save)).count();
+        let is_held = |save| holders(save) >= self.parity_sets.iter().map(Vec::len).sum();
+        self.pacer.cover(commits, crews, &Vec::from_iter(works.iter().map(|(_, work)| outcome(work))), is_held);
         if let Some((report, _)) = works.iter().find(|(_, work)| work.crew.lacks_room_for_parity)
             && self.pacer.uses_parity()
             && !notices.iter().any(|notice| notice.starts_with(FULL))
@@ -755,8 +744,7 @@ impl Attempt {
     }
 
     fn has_local_save(&self, directive: &Directive) -> bool {
-        let is_resumed_from_one = self.save.is_some() && self.has_fallback;
-        directive.commits.committed.map_or(is_resumed_from_one, |point| point.level == Level::LocalSave)
+        !self.newest_kind(directive).has_two_copies()
     }
 
     /// Whether the ranks wait for a request, and no commit would save more. They also wait between the orders of one line,
@@ -765,7 +753,7 @@ impl Attempt {
         let safe_point = crews.iter().find(|crew| crew.is_idle).map(|crew| crew.asked_after);
         self.idle_since =
             safe_point.map(|at| self.idle_since.filter(|(_, earlier)| *earlier == at).unwrap_or((now, at)));
-        let committed = directive.commits.committed.filter(|point| point.level == Level::Commit);
+        let committed = directive.commits.committed.filter(|it| directive.commits.kind_of(*it).has_two_copies());
         let saved = committed.map_or(self.resumed_from_safe_point, |point| point.safe_point);
         !self.pacer.is_cutting()
             && self.idle_since.is_some_and(|(since, at)| at <= saved || now - since > self.config.lull())
@@ -802,23 +790,24 @@ impl Attempt {
         }
         let Directive { commits, progress, experience, notices, .. } = directive;
         progress.round = progress.round.max(point.round);
-        if point.level == Level::Commit {
+        let kind = commits.kind_of(point);
+        if kind.has_two_copies() {
             let is_in_trial = |crew: &CrewView| point.safe_point <= crew.trial_until.max(crew.provisional_until);
             commits.is_count = works.iter().any(|(_, work)| is_in_trial(&work.crew));
             (experience.has_committed, experience.refused, progress.committed_round) = (true, None, point.round);
-            self.has_fallback |= point.safe_point > commits.provisional_until;
-            commits.is_owed &= point.safe_point <= commits.provisional_until;
+            self.has_fallback |= kind.has_record();
+            commits.is_owed &= !kind.has_record();
         } else if !std::mem::replace(&mut experience.has_saved_locally, true) {
             let is_build = works.iter().any(|(_, work)| work.crew.is_building);
-            notices.push(if is_build && self.has_parity_sets { PARITY } else { LOCAL }.into());
+            notices.push(if is_build && !self.parity_sets.is_empty() { PARITY } else { LOCAL }.into());
         }
-        let Point { safe_point, round, level, .. } = point;
+        let Point { safe_point, round, .. } = point;
         let save = Commit { epoch: self.epoch, safe_point, round, processes: self.config.processes };
-        self.pacer.covering.newest = (level == Level::LocalSave).then_some(save);
+        self.pacer.covering.newest = (!kind.has_two_copies()).then_some(save);
     }
 
     /// A cut is proposed once it is durable on every member, and committed once its record is.
-    fn count_votes(&mut self, works: &Works<'_>, directive: &mut Directive) -> Result<(), Error> {
+    fn count_votes(&mut self, works: &Works<'_>, directive: &mut Directive, now: Duration) -> Result<(), Error> {
         let commits = &mut directive.commits;
         let proposed = commits.proposed.map_or(0, |point| point.safe_point);
         if works.iter().any(|(_, work)| work.recorded < proposed) {
@@ -852,7 +841,7 @@ impl Attempt {
                 return Err(Error::new(ErrorKind::Failed, message));
             }
             commits.provisional_until = works.iter().map(|(_, work)| work.crew.provisional_until).max().unwrap_or(0);
-            commits.proposed = Some(point);
+            (commits.proposed, commits.work) = (Some(point), self.pacer.work_so_far(now));
         }
         Ok(())
     }

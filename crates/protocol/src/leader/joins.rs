@@ -102,6 +102,7 @@ impl Leader {
         match (&self.directive.phase, &self.attempt) {
             (Phase::Muster(..), _) => self.joins.spared.clear(),
             (Phase::Adopt(_), Some(attempt)) => self.joins.spared = attempt.away(),
+            (Phase::Survey { .. }, Some(attempt)) if attempt.has_every_rank => self.joins.spared = attempt.away(),
             // The candidates have enrolled, or are about to as founders. Each member stores the longer list before any commit.
             (Phase::Welcome { .. } | Phase::Promise { founding: true, .. }, _) if self.directive.on_trial > 0 => {
                 let list = self.list.admitting(std::mem::take(&mut self.directive.on_trial));

@@ -101,7 +101,7 @@ impl Leader {
             && !self.membership.cannot_run_ranks(report, now)
     }
 
-    /// A machine may go once an attempt without it has shown that it carries the job.
+    /// A machine may go once an attempt without it has shown that it carries the job, and could lose another machine.
     pub(super) fn answer_leavers(&mut self, now: Duration) {
         let askers = self.membership.entries.values().filter(|entry| entry.report.wants_to_leave);
         let askers: BTreeMap<_, _> = askers.map(|entry| (entry.report.from, entry.report.standing.promised)).collect();
@@ -113,6 +113,7 @@ impl Leader {
             // A leader that wakes from a pause may not know that the folder has since been in a later attempt.
             let is_needless = |attempt: &Attempt| {
                 attempt.carries_the_job
+                    && (attempt.needs_no_others(&self.directive) || Mutation::LetGoUncovered.is_active())
                     && promised < attempt.epoch.counter
                     && !attempt.layout.members.contains(&agent.machine)
             };

@@ -7,10 +7,12 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::{Attempt, Leader, Turn};
-use crate::bounds::LEAST_PATIENCE;
+use hashferry_store::Commit;
+
+use super::attempt::Works;
+use super::{Attempt, Leader, Turn, covers, survey};
 use crate::membership::Membership;
-use crate::message::{Directive, Ident, Phase, Report, Setback, Surveyed, Work};
+use crate::message::{Directive, Ident, Loan, Phase, Report, Setback, Surveyed, Work};
 use crate::{Culprit, Fault, blame, recovery};
 
 /// The lenders' machines, with the ranks that each has found whole.
@@ -33,8 +35,7 @@ impl Leader {
         let lull = self.config.lull();
         let heard = self.membership.fresh(now, lull).map(|report| report.from);
         let cut_off = heard.filter(|agent| self.asks_cut_off && self.cut_since.contains_key(&agent.machine));
-        let movers = self.membership.fresh(now, lull).map(|it| it.from).filter(|it| self.directive.movers.contains(it));
-        let lenders: BTreeSet<_> = cut_off.chain(movers).chain(self.lenders.iter().copied()).collect();
+        let lenders: BTreeSet<_> = cut_off.chain(self.lenders.iter().copied()).collect();
         lenders.into_iter().filter(|lender| !members.contains(lender)).collect()
     }
 
@@ -55,13 +56,42 @@ impl Attempt {
         asked.iter().map(loan).collect()
     }
 
-    /// Call it once the sources are chosen. From then on, only the lenders among them matter.
-    pub(super) fn take_up_loans(&mut self, sources: &[u16], notices: &mut Vec<String>) {
-        let used = BTreeSet::from_iter(sources);
+    /// What a machine has found of a save for this attempt, once it has looked.
+    pub(super) fn answer_of<'a>(&self, report: &'a Report, save: Commit) -> Option<&'a Loan> {
+        let is_answer =
+            |loan: &&Loan| (loan.survey.0, loan.survey.1.1) == (self.epoch, Some(save)) && loan.ranks.is_some();
+        report.loan.as_deref().filter(is_answer)
+    }
+
+    /// Whether the members lack ranks that a machine may hold which has not been `asked`. A machine that is left out for being
+    /// slow is not asked for what parity can rebuild.
+    pub(super) fn must_ask_lenders(
+        &mut self,
+        ((commit, save), asked): (Surveyed, &[Ident]),
+        (membership, works): (&Membership, &Works<'_>),
+        directive: &Directive,
+        now: Duration,
+    ) -> bool {
+        let Err(missing) = recovery::sources(survey::to_fetch(commit, save), works, &[]) else { return false };
+        if let Some(save) = save.filter(|save| save.processes == commit.processes && asked.is_empty()) {
+            let missing = missing.iter().filter_map(|number| number.checked_sub(commit.processes)).collect();
+            if directive.spoilt_save == Some(save)
+                || covers::plan_rebuilds(save, missing, &covers::of_members(works)).is_none()
+            {
+                self.ask_holders(save, membership, now);
+            }
+        }
+        asked != self.lenders
+    }
+
+    /// Call it once the sources and the helpers are chosen. From then on, only the lenders among them matter.
+    pub(super) fn take_up_loans(&mut self, sources: &[u16], Directive { notices, rebuilds, .. }: &mut Directive) {
+        let used = BTreeSet::from_iter(sources.iter().chain(rebuilds.iter().flat_map(|rebuild| &rebuild.helpers)));
         self.used_lenders = self.lenders.iter().copied().filter(|lender| used.contains(&lender.machine)).collect();
         for &Ident { machine, .. } in &self.used_lenders {
             let ranks: Vec<_> = (0..).zip(sources).filter(|(_, it)| **it == machine).map(|(rank, _)| rank).collect();
-            let (host, ranks) = (self.config.host(machine), recovery::name_ranks(&ranks));
+            let host = self.config.host(machine);
+            let ranks = if ranks.is_empty() { "a part of the parity".into() } else { recovery::name_ranks(&ranks) };
             notices.push(format!("{host} hands over {ranks}, which no other machine holds"));
         }
     }
@@ -83,7 +113,7 @@ impl Attempt {
         &self,
         membership: &Membership,
         works: &[(&Report, &Work)],
-        directive: &mut Directive,
+        directive: &Directive,
         now: Duration,
     ) -> Option<Turn> {
         let awaited = match &directive.phase {
@@ -92,18 +122,15 @@ impl Attempt {
             _ => return None,
         };
         let config = &*self.config;
-        // One that has missed its leader for a while has ended its loan.
+        // One that has missed its leader for a while has ended its loan. A slow one is waited for, but no disk that hangs.
         let is_willing = |report: &Report| {
-            matches!(directive.phase, Phase::Survey { .. }) || report.loan.iter().any(|it| it.survey.0 == self.epoch)
+            let is_lending = report.loan.iter().any(|it| it.survey.0 == self.epoch);
+            matches!(directive.phase, Phase::Survey { .. }) || (is_lending && report.disk_silence < config.timeout)
         };
         let stands_by = |lender: &Ident| {
             membership.fresh(now, config.timeout).any(|report| report.from == *lender && is_willing(report))
         };
-        // A slow machine gets as long for its save as that work would take to do again.
-        let is_late = now - self.began > directive.experience.locally_saved_time.max(LEAST_PATIENCE)
-            && awaited.iter().any(|lender| directive.movers.contains(lender));
-        if is_late || !awaited.iter().all(stands_by) {
-            directive.movers.clear();
+        if !awaited.iter().all(stands_by) {
             return Some(Turn::Regroup);
         }
         // A silence may date from an earlier attempt, and each is to wait a timeout of its own.

@@ -4,7 +4,9 @@ mod absences;
 mod attempt;
 mod clients;
 mod covers;
+mod disks;
 mod going_back;
+mod holders;
 mod holdups;
 mod joins;
 mod late_copies;
@@ -15,6 +17,7 @@ mod readers;
 mod rebuild;
 mod returns;
 mod room;
+mod saves;
 mod seating;
 mod slow;
 mod stake;
@@ -57,6 +60,10 @@ pub struct Leader {
     last_counter: u64,
     /// The groups of agents that have proved too few, one after the other, and why. No attempt starts without others.
     too_few: Vec<(Vec<Ident>, String)>,
+    /// While the machines that are here lack a save, and others may hold it.
+    wait_for_save: Option<holders::Wait>,
+    /// When an attempt first found that, if none has run since.
+    lacks_save_since: Option<Duration>,
     /// The request that the last attempt lacked the memory for, and how.
     unmet_request: Option<(u64, String)>,
     /// The agents that those groups could ask for ranks, besides their members.
@@ -118,6 +125,8 @@ impl Leader {
             since: now,
             last_counter: 0,
             too_few: Vec::new(),
+            wait_for_save: None,
+            lacks_save_since: None,
             unmet_request: None,
             lenders: Vec::new(),
             asks_cut_off: false,
@@ -148,7 +157,6 @@ impl Leader {
     /// Takes the place of the leader of `last`, who was last heard at `heard`, and did without the machines `away`.
     pub fn succeed(&mut self, last: &Directive, heard: Duration, away: Vec<u16>) {
         (self.directive.progress, self.directive.stake) = (last.progress, last.stake);
-        self.directive.movers.clone_from(&last.movers);
         self.directive.turn = last.turn;
         self.membership.predecessor = Some((last.leader, heard));
         (self.missed, self.directive.catch_up) = (away, last.catch_up.clone());
@@ -217,6 +225,7 @@ impl Leader {
         let turn = self.suspect_joiners(turn);
         self.note_phase(now);
         self.note_stake(is_beat);
+        self.lacks_save_since.take_if(|_| self.directive.is_running());
         if self.carries_the_job() && !carried_the_job {
             self.note_proven_layout();
             (self.asks_cut_off, self.has_swapped_ends) = (false, false);
@@ -237,9 +246,12 @@ impl Leader {
                 self.too_few.extend(self.attempt.as_ref().map(|attempt| (attempt.members.clone(), why)));
                 self.forget_silent_lenders(now);
             }
+            Some(Turn::AwaitHolders(wait)) => {
+                (self.wait_for_save, self.lacks_save_since) = (Some(*wait), self.lacks_save_since.or(Some(now)));
+            }
             Some(Turn::Regroup) => self.too_few.clear(),
             Some(Turn::StandAside(machine, why)) => {
-                self.seating.must_borrow_across_cuts = !self.seating.stand_aside(&self.config, machine, why);
+                self.seating.needs_all = !self.seating.stand_aside(&self.config, machine, why);
             }
             None => {}
         }
@@ -367,7 +379,6 @@ impl Leader {
                 experience.blamed |= earlier.blamed;
                 experience.respite = experience.respite.max(earlier.respite);
                 experience.proven_budget_bytes = experience.proven_budget_bytes.max(earlier.proven_budget_bytes);
-                experience.locally_saved_time = experience.locally_saved_time.max(earlier.locally_saved_time);
                 experience.has_seen_start |= earlier.has_seen_start;
                 experience.has_saved_build |= earlier.has_saved_build;
                 experience.refused = experience.refused.or(earlier.refused);
@@ -378,8 +389,9 @@ impl Leader {
                 earlier.patience.inspect(|limit| self.patience.inherit(*limit, now));
             }
         }
-        if let Some(cost) = self.attempt.as_ref().and_then(Attempt::restart_cost) {
-            let saved_time = self.directive.experience.locally_saved_time;
+        if let Some((attempt, cost)) = self.attempt.as_ref().and_then(|it| Some((it, it.restart_cost()?))) {
+            let silent = self.membership.silent(&attempt.layout, now, self.config.lull());
+            let saved_time = attempt.loss_without(&silent, &self.directive).wait(&self.config);
             self.patience
                 .note_restart_cost(cost + saved_time, self.directive.commits.is_waived || !saved_time.is_zero());
         }
@@ -413,8 +425,6 @@ impl Leader {
         }
         self.note_failure(&setback.culprit, now);
         self.directive.excuse_first_fault(&setback);
-        // A save is not worth a second failure.
-        self.directive.movers.retain(|agent| agent.machine != setback.culprit.machine);
         let is_last = setback.count.saturating_sub(self.directive.experience.forgiven) > self.config.max_restarts;
         if is_last {
             let kind = if setback.is_crash { ErrorKind::Failed } else { ErrorKind::Resumable };
@@ -450,6 +460,7 @@ impl Leader {
             }
             round => format!("stopped on a signal, with round {round} committed"),
         };
+        message.extend(self.name_last_save().map(|save| format!(", and {save}")));
         message.extend(self.directive.waiting.iter().map(|culprit| format!("; {culprit}")));
         Error::new(ErrorKind::Resumable, message)
     }
@@ -551,7 +562,9 @@ impl Leader {
                 self.directive.excuses = excused;
                 let counter =
                     here.iter().map(|it| it.standing.promised.max(it.last_epoch)).fold(self.last_counter, u64::max);
-                return self.plan(here.iter().map(|report| report.from).collect(), counter + 1, recap, now);
+                let members = Vec::from_iter(here.iter().map(|report| report.from));
+                let wait = self.await_holders(&members, &away, is_beat, now);
+                return wait.unwrap_or_else(|| self.plan(members, counter + 1, recap, now));
             }
             _ => {}
         }
@@ -753,7 +766,8 @@ impl Leader {
             }
         };
         attempt.is_move = self.proven_layout.as_ref().is_some_and(|proven| *proven != attempt.layout);
-        (attempt.sick, attempt.may_avoid_cuts) = (sick, !self.seating.must_borrow_across_cuts);
+        (attempt.sick, attempt.may_stand_aside) = (sick, !self.seating.needs_all);
+        attempt.lacks_save_since = self.lacks_save_since;
         Turn::Begin(Box::new(attempt))
     }
 }

@@ -235,6 +235,9 @@ impl Leader {
             let bytes = less_noise(tightest_bytes(&attempt.layout, &self.means_of(&attempt.members)));
             let proven_bytes = &mut self.directive.experience.proven_budget_bytes;
             *proven_bytes = bytes.max(*proven_bytes);
+            for machine in attempt.away() {
+                self.slowness.accounts.entry(machine).and_modify(|account| account.futile_moves = 0);
+            }
             (self.proven_layout, self.seating.search_began) = (Some(attempt.layout.clone()), None);
         }
     }

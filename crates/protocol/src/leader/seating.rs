@@ -23,8 +23,8 @@ pub struct Seating {
     pub needs_sick: bool,
     /// The job has outgrown its workers, and would stop if the spares stayed idle.
     pub uses_spares: bool,
-    /// Too many members are cut from a lender for all to stand aside.
-    pub must_borrow_across_cuts: bool,
+    /// Too many members are cut from a lender, or lack the disk for a save, for all to stand aside.
+    pub needs_all: bool,
 }
 
 impl Seating {

@@ -154,7 +154,7 @@ impl Leader {
     /// Returns whether a machine is to move that was not before.
     fn weigh_moves(&mut self, attempt: &mut Attempt, span: Duration, now: Duration) -> bool {
         let (hurdle, mut has_begun) = (self.slowness.hurdle(self.slowness.price, span), false);
-        let at_risk = attempt.at_risk(now) + self.directive.experience.locally_saved_time;
+        let at_risk = attempt.at_risk(now);
         let remedies = attempt.relief.remedies.iter();
         let cases: Vec<_> = remedies.filter_map(|(machine, it)| Some((*machine, it.as_ref()?.sickness))).collect();
         for (machine, sickness) in cases {
@@ -303,10 +303,6 @@ impl Relief {
         }
         let served = self.lightened.iter().find(|machine| membership.slowness_of(**machine, now).is_none())?;
         Some(Change::to(format!("try {} with its own ranks again", config.host(*served))))
-    }
-
-    pub fn moves(&self, machine: u16) -> bool {
-        self.moving.as_ref().is_some_and(|(machines, _)| machines.contains(&machine))
     }
 
     /// Whether a move has waited long enough for a commit. If another machine holds that up, it is dealt with first.

@@ -1,11 +1,11 @@
 //! What follows from the members' surveys of a commit.
 
-use hashferry_store::{Commit, Rebuild, Unread, number_beside};
+use hashferry_store::{Commit, Rebuild, Standing, Unread, number_beside};
 
-use super::{Loans, covers};
-use crate::bounds::SAVE_GROWTH_PARTS;
+use super::covers::{self, Covers};
+use super::{Loans, disks};
 use crate::layout::Layout;
-use crate::message::{Report, Work};
+use crate::message::{Report, Surveyed, Work};
 use crate::parity::REBUILT;
 use crate::{Config, Error, ErrorKind, recovery};
 
@@ -33,12 +33,16 @@ pub enum Judgement {
     End(Error),
 }
 
-/// The same for a save, once the commit has proved whole.
+/// The same for a save.
 pub enum Beside {
     /// Each rank is whole on the machine given for it, or is among those to be rebuilt.
     Whole(Vec<u16>, Vec<Rebuild>),
     Wait(String),
-    /// It has been dropped, or is proven lost. `next` is the newest before it that a member names.
+    /// Some ranks of a local save are not at hand. `next` is the newest before it that is known.
+    Lacking {
+        next: Option<Commit>,
+    },
+    /// It is of no use, has been dropped, or is proven lost.
     Gone {
         next: Option<Commit>,
     },
@@ -104,6 +108,30 @@ pub fn judge(config: &Config, layout: &Layout, commit: Commit, works: &[(&Report
     Judgement::GoBack { what, older: next_to_try(commit, &missing, works) }
 }
 
+/// The sources of a commit's ranks, and what to say of them, if the ranks could go on from it or from a save beside it.
+///
+/// Two buddies may be of different sets. Parity then outlasts the commit, which is missed only if the save is lost too.
+pub fn beneath_a_save(
+    config: &Config,
+    (commit, save): Surveyed,
+    judgement: &Judgement,
+    works: &[(&Report, &Work)],
+    loans: &Loans,
+) -> Option<(Vec<u16>, Vec<String>)> {
+    if let Judgement::Whole { sources, notices } = judgement {
+        return Some((sources.clone(), notices.clone()));
+    }
+    // What could not be read may be the commit's last copy, and the attempt would drop it.
+    let is_all_read = works.iter().all(|(_, work)| work.findings.unread.is_none());
+    save.filter(|_| commit.processes == config.processes && is_all_read)?;
+    let holders = recovery::holders(commit, works, loans);
+    let missing = Vec::from_iter((0..).zip(&holders).filter(|(_, it)| it.is_none()).map(|(rank, _)| rank));
+    let ranks = recovery::name_ranks(&missing);
+    let notice =
+        format!("warning: the last commit lacks {ranks}, so until the next one the job rests on its saves alone");
+    Some((holders.into_iter().map(|holder| holder.unwrap_or(REBUILT)).collect(), vec![notice]))
+}
+
 /// No record says where a commit's ranks lay. But a folder that has the commit and is undamaged has lost none of them,
 /// and one that is merely older is likely to have been away.
 fn places_to_look(config: &Config, commit: Commit, works: &[(&Report, &Work)]) -> Vec<String> {
@@ -126,12 +154,24 @@ pub fn named_beside(config: &Config, old: Commit, works: &[(&Report, &Work)]) ->
         .map(|one| one.new)
 }
 
-/// What to do if a resize may have saved work whose name is unknown. Every member notes a save before it is reported, so
+/// What to do if there may be saved work whose name is unknown. Every member notes a save before it is reported, so
 /// those that have noted one of the newest attempt can speak for as many others. Any other may have been away.
 pub fn judge_names(config: &Config, layout: &Layout, old: Commit, works: &[(&Report, &Work)]) -> Option<Beside> {
     let unread = first_unread(config, works, |report, _| report.standing.unread_name.as_deref())?;
     let standings = || works.iter().map(|(report, _)| &report.standing);
     let newest = standings().filter_map(|standing| standing.record).max()?.epoch;
+    let is_away = layout.members.len() < config.hosts.len();
+    if old.processes == config.processes {
+        const WHAT: &str = "the name of a local save";
+        let is_witness = |it: &&Standing| {
+            it.record.is_some_and(|it| it.epoch == newest) && (it.unread_name.is_none() || it.save.is_some())
+        };
+        let may_have_saves = config.machines() > 1 && !config.shared_storage;
+        return (may_have_saves && !standings().any(|it| is_witness(&it))).then(|| match is_away {
+            true => Beside::Wait(why_wait(WHAT, Some(unread))),
+            false => Beside::End(unreadable(WHAT, unread, "remove it if it is beyond repair")),
+        });
+    }
     let witnesses = standings().filter(|standing| {
         // An attempt writes its record before the name that it goes on from, so the record alone does not serve.
         let is_member = standing.record.is_some_and(|record| record.epoch == newest);
@@ -141,11 +181,11 @@ pub fn judge_names(config: &Config, layout: &Layout, old: Commit, works: &[(&Rep
         standing.unread_name.is_none() && (has_newest_name || has_nothing_to_miss)
     });
     let in_doubt = standings().filter(|standing| standing.record.is_some() && standing.unread_name.is_some());
-    if old.processes == config.processes || witnesses.count() >= in_doubt.count() {
+    if witnesses.count() >= in_doubt.count() {
         return None;
     }
     const WHAT: &str = "the name of the resize's work";
-    Some(match layout.members.len() < config.hosts.len() {
+    Some(match is_away {
         true => Beside::Wait(why_wait(WHAT, Some(unread))),
         false => Beside::End(unreadable(WHAT, unread, GIVE_UP)),
     })
@@ -154,18 +194,6 @@ pub fn judge_names(config: &Config, layout: &Layout, old: Commit, works: &[(&Rep
 /// The commit, with the ranks of a save numbered after its own.
 pub fn to_fetch(old: Commit, save: Option<Commit>) -> Commit {
     Commit { processes: number_beside(old, save.map_or(0, |new| new.processes)), ..old }
-}
-
-/// Whether each member has the room for the ranks of a save that it would run and lacks, and for their next one.
-fn has_room(layout: &Layout, old: Commit, works: &[(&Report, &Work)]) -> bool {
-    let rank_bytes = works.iter().map(|(_, work)| work.findings.saved_rank_bytes).max().unwrap_or(0);
-    works.iter().all(|(report, work)| {
-        let lacks =
-            |rank: &u32| work.found.iter().all(|(_, found)| found.binary_search(&number_beside(old, *rank)).is_err());
-        let bytes = layout.ranks_read_by(report.from.machine, old.processes).into_iter().filter(lacks).count() as u64
-            * rank_bytes;
-        bytes + bytes / SAVE_GROWTH_PARTS <= work.findings.free_bytes
-    })
 }
 
 fn no_room(Commit { processes, round, .. }: Commit) -> Error {
@@ -183,30 +211,34 @@ pub fn note_inherited(config: &Config, (old, resumed): (Commit, Commit), works: 
     Some(format!("the resize cannot go on from the local save of round {}", lost.round))
 }
 
-/// To go on from anything else drops a save's ranks. For a resize's work, that takes proof that it is gone. Any other save was
-/// never said to outlast a machine, and is not waited for.
+/// To go on from anything else drops a save's ranks. For a resize's work, that takes proof that it is gone. Any other save
+/// is [waited for](super::holders).
 pub fn judge_beside(
     config: &Config,
     layout: &Layout,
     (old, save): (Commit, Commit),
-    may_rebuild: bool,
+    (covers, may_rebuild): (&Covers<'_>, bool),
     works: &[(&Report, &Work)],
     loans: &Loans,
 ) -> Beside {
-    let known = named_beside(config, old, works).chain(covers::covered_saves(works));
-    let gone = Beside::Gone { next: known.filter(|other| *other < save).max() };
+    let known = named_beside(config, old, works).chain(covers.iter().map(|(_, cover)| cover.save.new));
+    let next = known.filter(|other| *other < save).max();
+    let gone = Beside::Gone { next };
     let is_resize = save.processes != old.processes;
     let is_inherited = save.processes != config.processes;
     let missing: Vec<_> = match recovery::sources(to_fetch(old, Some(save)), works, loans) {
         // Any other solver's cuts at the new P may need the old ranks beside them, and the save does not stay for that.
         _ if is_inherited && !works.iter().any(|(_, work)| work.findings.is_save_of_engine) => return gone,
-        _ if is_inherited && !has_room(layout, old, works) && !config.accept_loss => return Beside::End(no_room(save)),
-        _ if !is_resize && !has_room(layout, old, works) => return gone,
+        _ if is_inherited && !disks::shortages(layout, old, works).is_empty() => {
+            return if config.accept_loss { gone } else { Beside::End(no_room(save)) };
+        }
         Ok(mut sources) => return Beside::Whole(sources.split_off(old.processes as usize), Vec::new()),
         Err(missing) => missing.iter().filter_map(|number| number.checked_sub(old.processes)).collect(),
     };
     if !is_resize {
-        let Some(rebuilds) = covers::plan_rebuilds(save, missing, works).filter(|_| may_rebuild) else { return gone };
+        let Some(rebuilds) = covers::plan_rebuilds(save, missing, covers).filter(|_| may_rebuild) else {
+            return Beside::Lacking { next };
+        };
         let holders = recovery::holders(to_fetch(old, Some(save)), works, loans).split_off(old.processes as usize);
         return Beside::Whole(holders.into_iter().map(|holder| holder.unwrap_or(REBUILT)).collect(), rebuilds);
     }

@@ -1,11 +1,12 @@
-//! A member's part in making parity, and in rebuilding ranks from it.
+//! A member's part in naming saves, in making their parity, and in rebuilding ranks from it.
 
 use std::sync::Arc;
 
-use hashferry_store::{Epoch, Exchange, Job, Rebuild};
+use hashferry_store::{Epoch, Exchange, Job, Rebuild, SaveNote};
 
 use super::{Attempt, Member};
-use crate::message::Work;
+use crate::bounds::NOTED_NEIGHBOURS;
+use crate::message::{Commits, Work};
 use crate::parity::Parity;
 use crate::{Action, Config};
 
@@ -35,6 +36,13 @@ impl Attempt {
             rebuild.helpers.sort_by_key(|helper| *helper != config.machine);
             self.rebuilds.extend(Some(rebuild).filter(|rebuild| !rebuild.ranks.is_empty()));
         }
+    }
+
+    pub(super) fn save_note(&self, config: &Config, commits: &Commits) -> SaveNote {
+        let members = &self.layout.members;
+        let (before, after) = members.split_at(members.partition_point(|member| *member <= config.machine));
+        let neighbours = after.iter().chain(before).take(NOTED_NEIGHBOURS).map(|member| config.host(*member).into());
+        SaveNote { work: commits.work, holders: members.len() as u16, neighbours: neighbours.collect() }
     }
 
     fn own_set(&self, machine: u16) -> Option<(Vec<u16>, usize)> {

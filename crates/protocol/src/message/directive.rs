@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use hashferry_control::{Level, Order};
-use hashferry_store::{Adoption, Commit, Epoch, Point, Rebuild, Stake};
+use hashferry_control::Order;
+use hashferry_store::{Adoption, Commit, Epoch, Point, Rebuild, SavedWork, Stake};
 use serde::{Deserialize, Serialize};
 
 use super::{Experience, Farewell, Ident, Setback, Verdict};
@@ -89,8 +89,6 @@ pub struct Directive {
     pub slow: Vec<Culprit>,
     /// The leader is one of those, and another is to take its place.
     pub has_resigned: bool,
-    /// The agents that a move has left out at a save. They hand their ranks over to the next attempt that runs.
-    pub movers: Vec<Ident>,
     /// How the ranks of the save are made again that no machine has, until the members have them.
     pub rebuilds: Arc<Vec<Rebuild>>,
     /// The ranks whose buddies get them only once they run, until the members have fetched all else. In order.
@@ -219,8 +217,8 @@ pub struct Commits {
     /// Where the ranks have gone on from.
     pub resumed_round: u64,
     pub is_resumed: bool,
-    /// Every member has sealed its store, and has read all that it took on trust.
-    pub is_checked: bool,
+    /// What the proposed cut holds beyond the last commit, or else the one that the ranks go on from.
+    pub work: SavedWork,
     /// The last commit was cut in a trial.
     pub is_count: bool,
     /// The cuts up to this safe point get no record, and leave the commit of the old P in place.
@@ -238,11 +236,4 @@ pub struct Commits {
     pub parity: Parity,
     pub roll_call: RollCall,
     pub mending: Mending,
-}
-
-impl Commits {
-    /// Whether a cut gets no record.
-    pub fn is_save(&self, point: Point) -> bool {
-        point.level == Level::LocalSave || point.safe_point <= self.provisional_until
-    }
 }

@@ -6,7 +6,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hashferry_control::Forecast;
-use hashferry_store::{Commit, Epoch, Findings, FoundRecap, Lineage, Point, Recap, Results, Standing};
+use hashferry_store::{
+    Commit, CoverName, Epoch, Findings, FoundRecap, Lineage, Point, Recap, Results, Standing, Unread,
+};
 use serde::{Deserialize, Serialize};
 
 use super::{Experience, Ident, Setback};
@@ -123,6 +125,9 @@ pub struct Loan {
     pub survey: (Epoch, Surveyed),
     /// Those that it has found whole, once it has looked.
     pub ranks: Option<Arc<Vec<u32>>>,
+    /// As in a member's [`Findings`].
+    pub covers: Vec<CoverName>,
+    pub unread_save: Option<Unread>,
 }
 
 /// A commit, and the save that a survey looks for beside it.
@@ -136,7 +141,7 @@ pub struct Work {
     /// What it last surveyed, and the ranks that it found whole.
     pub found: Option<(Common<Surveyed>, Arc<Vec<u32>>)>,
     pub findings: Common<Findings>,
-    /// It has taken some of its copies on trust, and has yet to read them. Until then it does not vote.
+    /// It has taken some of its copies on trust, and has yet to read them. Until then no rank starts.
     pub is_unchecked: bool,
     /// Those of its folders, from the promise until the adoption, each with the attempt that built again.
     pub recaps: Vec<(u64, FoundRecap)>,
@@ -325,6 +330,8 @@ pub struct CrewState {
     pub is_save_in_the_way: bool,
     /// They hold much that the pruning has dropped, whatever room there is.
     pub is_save_stale: bool,
+    /// Its ranks have yet to reach a safe point, and so to say whether they are building.
+    pub is_restoring: bool,
     pub is_building: bool,
     pub is_pruning: bool,
     /// Rank 0 waits for a request, and there is none.

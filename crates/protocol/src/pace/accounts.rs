@@ -44,10 +44,10 @@ impl Pacer {
         let earlier = std::mem::replace(&mut self.safe_since, self.cutting_since.take().unwrap_or(now));
         self.level = commits.committed.map_or(Level::Commit, |point| point.level);
         self.was_awaited = commits.committed.is_some_and(|point| point.is_awaited);
-        self.locally_saved_time = match self.level {
-            Level::Commit => Duration::ZERO,
-            Level::LocalSave => self.locally_saved_time + self.safe_since.saturating_sub(earlier),
-        };
+        match self.level {
+            Level::Commit => self.saved_work = Default::default(),
+            Level::LocalSave => self.saved_work.time += self.safe_since.saturating_sub(earlier),
+        }
         let ran_until = (self.running_since + MAX_EXPOSURE).clamp(self.safe_since, now);
         self.running_since = self.safe_since + if commits.is_waived { Duration::ZERO } else { now - ran_until };
         (self.latency, self.saved_bytes) = (now - self.safe_since, fullest_bytes(crews));

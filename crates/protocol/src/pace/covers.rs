@@ -26,8 +26,8 @@ pub struct Covering {
     ended: Duration,
     /// The save at which the ranks are, unless they have been committed since.
     pub newest: Option<Commit>,
-    /// The last that has its parity in these sets.
-    covered: Option<Commit>,
+    /// The last that has had its parity in these sets. A set that still has it sends only what has changed since.
+    base: Option<Commit>,
     /// The job was building when it made the save that it has resumed. Its ranks say so only once they have read it back.
     was_building: bool,
     /// The newest save is to be covered.
@@ -38,18 +38,24 @@ pub struct Covering {
     pub(super) stands_in: [bool; 2],
     orders: u64,
     failures: u32,
-    /// The running time that the order under way will make safe.
-    time: Duration,
 }
 
 impl Covering {
     /// `covered` is the last save whose parity still fits the layout, of those that the members have `any` of.
     pub fn resumed(newest: Option<Commit>, covered: Option<Commit>, any: bool, lost_round: Option<u64>) -> Self {
-        Self { newest, covered, was_building: any, is_due: any && covered.is_none(), lost_round, ..Self::default() }
+        Self {
+            newest,
+            base: covered,
+            was_building: any,
+            is_due: any && covered.is_none(),
+            lost_round,
+            ..Self::default()
+        }
     }
 
-    pub fn covered_round(&self) -> u64 {
-        self.covered.map_or(0, |save| save.round)
+    /// Whether the saves since the last commit may be too large for second copies.
+    pub fn is_large(&self) -> bool {
+        self.has_been_used || self.was_building
     }
 
     fn is_possible(&self) -> bool {
@@ -105,7 +111,7 @@ impl Pacer {
     pub(super) fn renewal(&self, commits: &Commits, crews: &[&CrewView], now: Duration) -> Option<Level> {
         let is_settled = now - self.safe_since.max(self.covering.ended) >= LEAST_EARLY_INTERVAL;
         let is_stale = crews.iter().any(|crew| crew.is_save_stale);
-        match self.covering.covered {
+        match commits.parity.covered {
             _ if !self.uses_parity() || !is_settled || self.is_covering(commits) => None,
             _ if crews.iter().any(|crew| crew.is_save_in_the_way) => Some(Level::Commit),
             Some(_) => (is_stale && !lacks_room(crews)).then_some(Level::Commit),
@@ -114,9 +120,9 @@ impl Pacer {
     }
 
     /// The same for the end of the pruning. That cut is small, and frees the rest of the record before the plan is copied.
-    pub(super) fn last_renewal(&self, crews: &[&CrewView]) -> Option<Level> {
+    pub(super) fn last_renewal(&self, commits: &Commits, crews: &[&CrewView]) -> Option<Level> {
         let is_due = self.uses_parity() && self.covering.newest.is_some() && crews.iter().any(|crew| crew.is_pruning);
-        let is_covered = self.covering.covered.is_some() && !lacks_room(crews);
+        let is_covered = commits.parity.covered.is_some() && !lacks_room(crews);
         (is_due && !self.lacks_disk(crews)).then_some(if is_covered { Level::Commit } else { Level::LocalSave })
     }
 
@@ -133,35 +139,58 @@ impl Pacer {
         commits.parity.order.is_some() || self.covering.is_due
     }
 
+    /// Whether parity is needed, and is still to come for a save that was made since.
+    pub fn awaits_cover(&self, commits: &Commits) -> bool {
+        self.lacks_needed_cover(commits) && self.is_covering(commits)
+    }
+
+    fn lacks_needed_cover(&self, commits: &Commits) -> bool {
+        self.need == Some(Need::Parity) && commits.parity.covered.map(|save| save.safe_point) < self.urgent_from
+    }
+
     /// Orders covers, and settles them. `outcomes` says for each member how it has ended the order under way, if it has.
-    pub fn cover(&mut self, commits: &mut Commits, crews: &[&CrewView], outcomes: &[Option<bool>]) {
+    /// `is_held` says whether every machine of the sets has its cover of a save.
+    pub fn cover(
+        &mut self,
+        commits: &mut Commits,
+        crews: &[&CrewView],
+        outcomes: &[Option<bool>],
+        is_held: impl Fn(Commit) -> bool,
+    ) {
         self.covering.ended = if commits.parity.order.is_some() { self.last_look } else { self.covering.ended };
-        let is_needed = self.need == Some(Need::Parity) && self.has_caught_up();
         let (covering, parity) = (&mut self.covering, &mut commits.parity);
+        if parity.covered.take_if(|save| !is_held(*save)).is_some() {
+            (parity.is_given_up, covering.is_due) = (true, true);
+        }
+        let has_ended = !outcomes.contains(&None);
         match (parity.order, covering.newest) {
-            (_, None) => (parity.order, covering.is_due, covering.covered) = (None, false, None),
-            (Some(_), _) if outcomes.contains(&Some(false)) => {
+            (_, None) => (parity.order, parity.covered, covering.is_due, covering.base) = (None, None, false, None),
+            (Some(order), _) if outcomes.contains(&Some(false)) || (has_ended && !is_held(order.save)) => {
                 (parity.order, covering.failures, covering.is_due) = (None, covering.failures + 1, true);
+                return;
             }
-            (Some(order), _) if !outcomes.contains(&None) => {
-                (parity.order, parity.settled) = (None, Some(order));
-                (covering.covered, covering.failures) = (Some(order.save), 0);
-                covering.is_due |= is_needed;
-                self.locally_saved_time = self.locally_saved_time.saturating_sub(covering.time);
+            (Some(order), _) if has_ended => {
+                (parity.order, parity.settled, parity.covered) = (None, Some(order), Some(order.save));
+                (covering.base, covering.failures, parity.is_given_up) = (Some(order.save), 0, false);
+                self.saved_work.settle_cover(order.save.safe_point);
+                self.covering.is_due |= self.has_caught_up() && self.lacks_needed_cover(commits);
+                return;
             }
-            (Some(_), _) => {}
-            (None, Some(save)) => {
-                let is_catching_up = covering.is_in_use && covering.lost_round > covering.covered.map(|it| it.round);
-                covering.is_due = (covering.is_due || is_catching_up || is_needed)
-                    && covering.is_possible()
-                    && covering.covered != Some(save)
-                    && !lacks_room(crews);
-                // A member must hear of the order before it settles a later cut. None can until it has recorded one.
-                if commits.proposed == commits.committed && std::mem::take(&mut covering.is_due) {
-                    (covering.orders, covering.time) = (covering.orders + 1, self.locally_saved_time);
-                    parity.order = Some(CoverOrder { number: covering.orders, save, base: covering.covered });
-                }
-            }
+            _ => {}
+        }
+        let is_needed = self.has_caught_up() && self.lacks_needed_cover(commits);
+        let (covering, parity) = (&mut self.covering, &mut commits.parity);
+        let Some(save) = covering.newest.filter(|_| parity.order.is_none()) else { return };
+        let is_catching_up = covering.is_in_use && covering.lost_round > parity.covered.map(|it| it.round);
+        covering.is_due = (covering.is_due || is_catching_up || is_needed)
+            && covering.is_possible()
+            && parity.covered != Some(save)
+            && !lacks_room(crews);
+        // A member must hear of the order before it settles a later cut. None can until it has recorded one.
+        if commits.proposed == commits.committed && std::mem::take(&mut covering.is_due) {
+            covering.orders += 1;
+            self.saved_work.order_cover(save.safe_point);
+            parity.order = Some(CoverOrder { number: covering.orders, save, base: covering.base });
         }
     }
 }

@@ -8,17 +8,15 @@ use crate::bounds::{
 use crate::message::{Commits, CrewView};
 use crate::price::Price;
 use hashferry_control::Level;
+use hashferry_store::SavedWork;
 use std::time::Duration;
 
 impl Pacer {
-    /// The attempt goes on from a local save that lies so far beyond the last commit.
-    pub fn inherit_local_saves(&mut self, time: Duration) {
-        self.locally_saved_time = time;
-    }
-
-    /// What a lost machine would cost, besides what a crash would.
-    pub fn locally_saved_time(&self) -> Duration {
-        self.locally_saved_time
+    /// What a save would hold that was cut now.
+    pub fn work_so_far(&self, now: Duration) -> SavedWork {
+        let mut work = self.saved_work;
+        work.time += self.cutting_since.unwrap_or(now).saturating_sub(self.safe_since);
+        work
     }
 
     /// Whether saves stand in for commits.
@@ -33,7 +31,7 @@ impl Pacer {
 
     pub(super) fn is_local_save_paid_for(&self, Price { cost, .. }: Price, crews: &[&CrewView], now: Duration) -> bool {
         let age = now - self.safe_since;
-        let work = (now - self.began).saturating_sub(self.idle.total).max(self.locally_saved_time + age);
+        let work = (now - self.began).saturating_sub(self.idle.total).max(self.saved_work.uncovered_time() + age);
         // Such work, like an evaluation, ends in a cut that makes this one useless.
         let is_in_pieces = self.was_awaited || forecast(crews).cheap_cut_bytes.is_some();
         let is_lasting = !is_in_pieces || crews.iter().any(|crew| crew.is_building);
@@ -42,16 +40,16 @@ impl Pacer {
     }
 
     pub(super) fn are_copies_overdue(&self, commits: &Commits, crews: &[&CrewView], now: Duration) -> bool {
-        let (age, is_saved) = (now - self.safe_since, !self.locally_saved_time.is_zero());
+        let (age, is_saved) = (now - self.safe_since, !self.saved_work.uncovered_time().is_zero());
         if !self.uses_parity() {
-            return is_saved && self.locally_saved_time + age >= LONGEST_UNCOPIED;
+            return is_saved && self.saved_work.uncovered_time() + age >= LONGEST_UNCOPIED;
         }
         self.is_long_unsafe(now) && self.may_cover(commits, crews)
     }
 
     /// Whether a lost machine would cost a large job more than it should.
     fn is_long_unsafe(&self, now: Duration) -> bool {
-        self.locally_saved_time + (now - self.safe_since) >= LONGEST_UNCOVERED
+        self.saved_work.uncovered_time() + (now - self.safe_since) >= LONGEST_UNCOVERED
     }
 
     /// Whether a large job has its plan, and cuts within its evaluations are kept to one copy. Each is as large as the plan, and
@@ -67,7 +65,9 @@ impl Pacer {
     /// Whether such a job is to be committed as soon as an evaluation ends.
     pub(super) fn awaits_cheap_commit(&self, crews: &[&CrewView], now: Duration) -> bool {
         let is_paid_for = self.credit.covers(self.cheap_commit_price(crews).cost);
-        self.has_large_plan() && !self.locally_saved_time.is_zero() && (is_paid_for || self.is_long_unsafe(now))
+        self.has_large_plan()
+            && !self.saved_work.uncovered_time().is_zero()
+            && (is_paid_for || self.is_long_unsafe(now))
     }
 
     /// The price of a local save of so many bytes, if that spares most of what their commit would cost.

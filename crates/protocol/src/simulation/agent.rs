@@ -121,6 +121,7 @@ impl World {
         if let Some(are_copies_dear) = are_copies_dear.filter(|_| buddy.is_some()) {
             show_prices(view, cut.as_ref(), are_copies_dear(now));
         }
+        view.is_restoring = false;
         if let Some(is_parity_dear) = is_parity_dear {
             (view.is_building, view.uncovered_bytes) = (!is_built, u64::from(is_parity_dear(now)) << 40);
             (view.is_pruning, view.is_save_stale) = (is_pruning && !is_built, is_pruning && !is_built);
@@ -173,9 +174,7 @@ impl World {
         let Some(store) = self.crew(machine, epoch).and_then(|(crew, _)| crew.store.clone()) else { return Ok(()) };
         let source = self.host_at(machine, from);
         let can_reach = self.are_joined(machine, source);
-        let loan = self.agent(source).and_then(|agent| agent.loan.clone()).filter(|loan| loan.0 == epoch);
-        let inventory = self.crew(source, epoch).map(|(crew, _)| crew.inventory.clone()).or(loan.map(|loan| loan.1));
-        let Some(inventory) = inventory.filter(|_| can_reach) else {
+        let Some(inventory) = self.inventory_of(source, epoch).filter(|_| can_reach) else {
             self.after(millis(100), machine, Due::Fetch(epoch, from, ranks));
             return Ok(());
         };
@@ -269,7 +268,7 @@ impl World {
     }
 
     fn order(&mut self, machine: u16, order: CrewOrder) -> Checked {
-        let is_of_engine = self.copying.is_of_engine;
+        let (is_of_engine, takes_time_to_restore) = (self.copying.is_of_engine, !self.parity.restore_time.is_zero());
         let (plan_bytes, agent) = (self.copying.plan_bytes, self.agent(machine).expect("it lives"));
         let epoch = match order {
             CrewOrder::Spawn(epoch, layout) => {
@@ -325,9 +324,12 @@ impl World {
                 view.failed_after = Some(0);
             }
             CrewOrder::Start(_) => {
-                view.need_bytes = 1;
+                (view.need_bytes, view.is_restoring) = (1, takes_time_to_restore && local_ranks > 0);
                 crew.ranks.iter_mut().for_each(|rank| rank.exposure.rest_until(now));
-                (0..local_ranks).for_each(|local_rank| self.soon(machine, Due::Rank(epoch, local_rank)));
+                (0..local_ranks).for_each(|local_rank| match self.parity.restore_time {
+                    Duration::ZERO => self.soon(machine, Due::Rank(epoch, local_rank)),
+                    time => self.after(time, machine, Due::Rank(epoch, local_rank)),
+                });
             }
             CrewOrder::Hold(turn) => {
                 (crew.is_held, view.held) = (true, (turn, crew.ranks.iter().map(|rank| rank.shown).max().unwrap_or(0)))

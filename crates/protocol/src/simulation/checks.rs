@@ -1,4 +1,4 @@
-//! The check of both copies runs behind a restart.
+//! A restart checks both copies before the ranks resume.
 
 use std::time::Duration;
 
@@ -6,8 +6,8 @@ use super::catching_up::{BUDDY, JOINER, back};
 use super::rules::running;
 use super::schedules::{assert_pass, run_adjusted};
 use super::world::{Checked, TIMEOUT, World, folder_of, millis};
+use crate::Event;
 use crate::mutation::{Mutation, plant};
-use crate::{Error, ErrorKind, Event};
 
 const CHECK_TIME: Duration = Duration::from_secs(3);
 
@@ -50,11 +50,11 @@ impl World {
 }
 
 #[test]
-fn the_ranks_start_at_once_and_their_commit_waits_for_the_check() {
+fn the_ranks_start_as_soon_as_the_check_has_passed() {
     let mut world = with_slow_checks(1);
     let since = world.now;
     world.start_again().unwrap();
-    assert!(world.now - since < TIMEOUT && world.copying.checks == 5);
+    assert!(world.now - since >= CHECK_TIME && world.copying.checks == 5);
     world.commit_anew().unwrap();
     assert!((CHECK_TIME..CHECK_TIME + TIMEOUT).contains(&(world.now - since)), "{:?}", world.now - since);
 }
@@ -62,7 +62,8 @@ fn the_ranks_start_at_once_and_their_commit_waits_for_the_check() {
 #[test]
 fn a_survey_reads_all_unless_the_same_agent_has_had_the_commit_and_has_checked_it() {
     let mut world = with_slow_checks(1);
-    world.start_again().unwrap();
+    world.kill_rank(4);
+    assert!(world.run_until(TIMEOUT, |world| world.copying.checks == 5).unwrap());
     world.start_again().unwrap();
     assert_eq!(world.copying.checks, 5);
     world.commit_anew().unwrap();
@@ -92,10 +93,39 @@ fn damage_to_either_copy_is_mended_before_the_next_commit_and_costs_no_restart()
     }
 }
 
+/// One copy is damaged, a third machine is lost, and the other copy goes at the moment when the job has resumed.
+fn lose_the_other_copy_at_the_start(seed: u64) -> Checked {
+    let mut world = with_slow_checks(seed);
+    let [damaged, destroyed] = [[RUNNER, BUDDY], [BUDDY, RUNNER]][seed as usize % 2];
+    world.spoil_plan(damaged, RANK);
+    world.destroy(4);
+    world.next_start();
+    world.destroy(destroyed);
+    world.finish_well(None)
+}
+
 #[test]
-fn voting_before_the_check_is_caught() {
-    plant(Some(Mutation::VoteUnchecked));
-    let caught = lose_one_copy_after_the_other([BUDDY, RUNNER]).map(drop);
+fn a_job_that_has_resumed_has_two_sound_copies() {
+    assert_pass(0..10, lose_the_other_copy_at_the_start);
+}
+
+/// Nothing else reads a second copy while the job runs calmly.
+#[test]
+fn a_scrub_finds_a_damaged_copy_before_the_other_is_lost() {
+    assert_pass(0..6, |seed| {
+        let mut world = with_slow_checks(seed);
+        world.spoil_plan(BUDDY, RANK);
+        assert_eq!(world.all().filter(|machine| world.scrub(*machine)).collect::<Vec<_>>(), [BUDDY]);
+        world.next_start();
+        world.destroy(RUNNER);
+        world.finish_well(None)
+    });
+}
+
+#[test]
+fn resuming_before_the_check_is_caught() {
+    plant(Some(Mutation::ResumeUnchecked));
+    let caught = (0..10).try_for_each(lose_the_other_copy_at_the_start);
     plant(None);
     assert!(caught.unwrap_err().contains("cannot be recovered"));
 }
@@ -120,22 +150,10 @@ fn the_old_hosts_keep_their_copies_until_the_new_ones_are_checked() {
 
 #[test]
 fn shedding_before_the_check_is_caught() {
-    plant(Some(Mutation::ShedUnchecked));
+    plant(Some(Mutation::ResumeUnchecked));
     let caught = return_with_bad_stock(false);
     plant(None);
     assert!(caught.unwrap_err().contains("cannot be recovered"));
-}
-
-#[test]
-fn a_ranks_failure_ends_the_job_only_if_its_machines_copies_are_whole() {
-    for is_damaged in [false, true] {
-        let mut world = with_slow_checks(1);
-        world.start_again().unwrap();
-        is_damaged.then(|| world.spoil_plan(BUDDY, RANK));
-        world.wait(millis(100)).unwrap();
-        world.view(BUDDY).unwrap().failure = Some(Error::new(ErrorKind::Failed, "a string is damaged"));
-        assert_eq!(world.verdict().unwrap().is_ok(), is_damaged);
-    }
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! Stands in for the threads with which a machine catches up and checks its copies, and for links that take time.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::io;
 use std::time::Duration;
 
@@ -22,8 +22,6 @@ pub struct Copying {
     /// What a check of a store takes, besides a moment, and how many have begun.
     pub check_time: Duration,
     pub checks: usize,
-    /// Those that have not passed.
-    open_checks: BTreeSet<(Epoch, u16)>,
     pub is_disk_roomy: bool,
     pub passes: BTreeMap<u16, PassUnderWay>,
 }
@@ -48,7 +46,6 @@ impl Copying {
 impl World {
     pub fn begin_check(&mut self, machine: u16, epoch: Epoch) {
         self.copying.checks += 1;
-        self.copying.open_checks.insert((epoch, machine));
         match self.copying.check_time {
             Duration::ZERO => self.soon(machine, Due::Check(epoch)),
             time => self.after(time, machine, Due::Check(epoch)),
@@ -62,19 +59,21 @@ impl World {
         let is_whole = error.is_none() && store.is_some_and(|store| store.check().is_ok());
         store.filter(|_| !is_whole).inspect(|store| store.distrust());
         agent.node.checked(epoch, is_whole);
-        if is_whole {
-            self.copying.open_checks.remove(&(epoch, machine));
-            self.note_if_whole(machine, epoch);
-        }
     }
 
-    /// An attempt of all machines has mended any earlier damage once it has resumed, and every check has passed.
+    /// Makes one pass, and returns whether that has found damage.
+    pub fn scrub(&mut self, machine: u16) -> bool {
+        let runner = &mut self.agent(machine).expect("it lives").runner;
+        let last = std::iter::from_fn(|| runner.scrub()).find(|(_, outcome)| !matches!(outcome, Ok(false)));
+        let Some((epoch, Err(error))) = last else { return false };
+        self.end_check(machine, epoch, Some(&error));
+        true
+    }
+
+    /// An attempt of all machines has mended any earlier damage once it has resumed.
     pub fn note_if_whole(&mut self, machine: u16, epoch: Epoch) {
         let crew = self.agent(machine).and_then(|agent| agent.crew.as_ref());
-        if crew.is_some_and(|crew| crew.layout.is_whole())
-            && self.oracle.has_resumed(epoch)
-            && self.copying.open_checks.iter().all(|(other, _)| *other != epoch)
-        {
+        if crew.is_some_and(|crew| crew.layout.is_whole()) {
             self.whole_since = self.whole_since.max(Some(self.began[&epoch]));
         }
     }

@@ -5,7 +5,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hashferry_store::{Announcement, Changes, Epoch, Exchange, Rebuild, is_disk_error};
+use hashferry_store::{Announcement, Changes, Epoch, Exchange, Inventory, Rebuild, is_disk_error};
 
 use super::world::{Due, TIMEOUT, World, millis};
 
@@ -23,8 +23,12 @@ pub struct Exchanges {
     pub is_built: Option<fn(Duration) -> bool>,
     /// The ranks keep in step, so each order is soon obeyed.
     pub has_even_steps: bool,
+    /// What each step of an exchange takes, besides a moment.
+    pub step_time: Duration,
     /// No link for parity can be opened.
     pub is_refused: bool,
+    /// How long the ranks take to reach their first safe point, besides a moment.
+    pub restore_time: Duration,
     pub sent_bytes: u64,
     parts: BTreeMap<(Order, u16), Part>,
 }
@@ -66,7 +70,10 @@ impl World {
         let is_done = own.steps == 4 * own.exchange.name.set.positions();
         self.parity.parts.insert((order, machine), own);
         match result {
-            Ok(()) if !is_done && is_ready => self.soon(machine, Due::Exchange(epoch, number)),
+            Ok(()) if !is_done && is_ready && self.parity.step_time.is_zero() => {
+                self.soon(machine, Due::Exchange(epoch, number))
+            }
+            Ok(()) if !is_done && is_ready => self.after(self.parity.step_time, machine, Due::Exchange(epoch, number)),
             Ok(()) if !is_done => self.after(millis(5), machine, Due::Exchange(epoch, number)),
             Err(error) if is_disk_error(&error) && self.crew(machine, epoch).is_some() => {
                 self.agent(machine).expect("it lives").node.exchanged(epoch, number, false);
@@ -99,6 +106,12 @@ impl World {
         result.map(|()| (own.steps, own.last_step) = (own.steps + 1, self.now))
     }
 
+    /// What a member or a lender offers to an attempt.
+    pub fn inventory_of(&mut self, machine: u16, epoch: Epoch) -> Option<Arc<Inventory>> {
+        let loan = self.agent(machine).and_then(|agent| agent.loan.clone()).filter(|loan| loan.0 == epoch);
+        self.crew(machine, epoch).map(|(crew, _)| crew.inventory.clone()).or(loan.map(|loan| loan.1))
+    }
+
     pub fn rebuild(&mut self, machine: u16, epoch: Epoch, rebuild: Rebuild) -> io::Result<()> {
         let Some(store) = self.crew(machine, epoch).and_then(|(crew, _)| crew.store.clone()) else { return Ok(()) };
         let chain =
@@ -106,9 +119,7 @@ impl World {
         let mut bytes: Option<Vec<u8>> = None;
         for pair in chain.windows(2).rev() {
             let (helper, can_reach) = (pair[1], self.are_joined(pair[0], pair[1]));
-            let Some(inventory) =
-                self.crew(helper, epoch).map(|(crew, _)| crew.inventory.clone()).filter(|_| can_reach)
-            else {
+            let Some(inventory) = self.inventory_of(helper, epoch).filter(|_| can_reach) else {
                 self.after(millis(100), machine, Due::Rebuild(epoch, rebuild));
                 return Ok(());
             };

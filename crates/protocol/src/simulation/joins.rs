@@ -342,7 +342,10 @@ fn a_candidate_that_dies_or_fails_costs_nothing_and_the_next_moves_up() {
 fn grow_and_replace() -> bool {
     let mut world = running(10, 3, Pace::EveryRounds(12));
     let added = [(); 2].map(|()| world.take_in(Role::Worker));
-    world.pass(3 * TIMEOUT).unwrap();
+    // An order that is given at once falls within three safe points, and a step takes up to 1.5 s.
+    let attempt = world.began.keys().last().copied();
+    world.run_until(millis(4600), |world| world.oracle.reported.map(|(epoch, _)| epoch) == attempt).unwrap();
+    world.pass(millis(100)).unwrap();
     [0, 1].into_iter().for_each(|host| world.lose_power(host));
     matches!(world.finish_on(&[2, added[0], added[1]]), Ok(Ok(_)))
 }

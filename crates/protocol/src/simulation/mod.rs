@@ -22,6 +22,8 @@ mod holes;
 mod inherited_saves;
 mod joining;
 mod joins;
+mod kept_parity;
+mod kept_saves;
 mod known_stops;
 mod late_copies;
 mod layouts;

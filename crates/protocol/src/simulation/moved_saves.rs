@@ -46,11 +46,12 @@ fn a_machine_that_returns_fetches_only_what_the_save_has_changed() {
 }
 
 #[test]
-fn a_disk_with_no_room_for_the_save_takes_the_job_back_to_its_commit() {
-    let (mut world, _) = saved_by_the_others(1);
+fn a_machine_that_returns_gets_its_ranks_only_once_it_has_the_disk_for_their_save() {
+    let (mut world, saved) = saved_by_the_others(1);
     world.boot_all();
     world.agent(RETURNER).unwrap().runner.free_bytes = 1000;
-    assert_eq!(world.next_start(), world.reported_safe_point());
+    assert_eq!(world.next_start(), saved);
+    assert!(!world.is_home() && world.was_told("host2 is left out: too little disk"), "{}", world.log(0));
     world.succeed(None);
 }
 
@@ -127,9 +128,10 @@ fn a_slow_machine_hands_its_save_over_and_no_commit_is_made() {
 }
 
 #[test]
-fn a_save_that_is_slower_to_fetch_than_to_make_again_is_given_up() {
-    let (mut world, [committed, _]) = move_off(3, seconds(1));
-    world.wait(seconds(5)).unwrap();
-    world.copying.byte_times.clear();
-    assert_eq!(world.next_start(), committed);
+fn so_it_does_if_the_save_is_slower_to_fetch_than_to_make_again() {
+    let (mut world, [_, saved]) = move_off(3, millis(200));
+    let (since, seen) = (world.now, world.events.len());
+    assert!(world.run_until(seconds(1000), |world| world.has_started_since(seen)).unwrap());
+    assert!(world.now - since > seconds(60) && world.locally_saved_round() > saved, "{}", world.log(1));
+    world.check_saves_are_kept().unwrap();
 }

@@ -20,7 +20,7 @@ impl World {
     }
 
     /// Returns at the moment when a cover of this round or a later one is reported.
-    fn cover(&mut self, round: u64) -> Checked<u64> {
+    pub fn cover(&mut self, round: u64) -> Checked<u64> {
         let seen = self.events.len();
         let is_new = |(.., it): &(_, _, Event)| matches!(it, Event::Notice(it) if it.starts_with("parity covers"));
         let has_come = |world: &World| world.events[seen..].iter().any(is_new) && world.covered_round() >= round;
@@ -30,21 +30,21 @@ impl World {
         }
     }
 
-    fn start_from(&mut self, least_round: u64) -> Checked<u64> {
+    pub fn start_from(&mut self, least_round: u64) -> Checked<u64> {
         match self.next_start() {
             round if round >= least_round => Ok(round),
             round => Err(format!("it went back from round {least_round} to {round}")),
         }
     }
 
-    fn finish_build(&mut self, lost: Option<u16>) -> Checked {
+    pub fn finish_build(&mut self, lost: Option<u16>) -> Checked {
         self.work_time = Duration::ZERO;
         self.finish(lost)?.map(drop).map_err(|error| error.message)
     }
 }
 
 /// Each save gets its parity. Returns once the second has, which keeps some of the first.
-fn covered(seed: u64, machines: u16, adjust: impl FnOnce(&mut World)) -> Checked<World> {
+pub fn covered(seed: u64, machines: u16, adjust: impl FnOnce(&mut World)) -> Checked<World> {
     let mut world = World::new(seed, machines, 2 * u32::from(machines) - 1, Pace::Timed);
     world.are_copies_dear = Some(|_| true);
     world.parity.is_dear = Some(|_| false);

@@ -97,12 +97,31 @@ pub fn run_adjusted(seed: u64, stretch: u32, adjust: fn(&mut World)) -> Checked 
     world.cuts.clear();
     world.loss_percent = world.loss_percent.min(1);
     let verdict = match lost {
-        Some(lost) if machines == 3 => world.finish_with(Some(lost), |world| vouch_if_asked(world, lost))?,
-        _ => world.finish(lost)?,
+        Some(lost) if machines == 3 => world.finish_with(Some(lost), |world| {
+            give_up_save_if_asked(world, lost);
+            vouch_if_asked(world, lost)
+        })?,
+        Some(lost) => world.finish_with(Some(lost), |world| {
+            give_up_save_if_asked(world, lost);
+            Ok(())
+        })?,
+        None => world.finish(None)?,
     };
     match verdict {
         Err(error) if !(is_reckless && error.message.contains("cannot be recovered")) => Err(error.message),
         _ => Ok(()),
+    }
+}
+
+/// A launch waits for a machine that has a part of its save. The oracle still holds the next one to every commit.
+fn give_up_save_if_asked(world: &mut World, lost: u16) {
+    let asks = |agent: &Agent| {
+        let awaited = agent.node.directive().waiting.as_ref();
+        awaited.is_some_and(|it| it.machine == lost && it.detail.contains("give that work up with --accept-loss"))
+    };
+    if world.agents.iter().flatten().any(asks) {
+        world.agents.iter_mut().flatten().for_each(|agent| agent.node.stop());
+        world.config.accept_loss = true;
     }
 }
 

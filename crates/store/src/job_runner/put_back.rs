@@ -106,10 +106,10 @@ impl JobRunner {
 
     fn put_back_small_files(&mut self) -> io::Result<()> {
         let Some(adoption) = &self.adoption else { return Ok(()) };
-        if let Some(save) = self.save
+        if let Some(save) = self.named.save
             && self.folder.lacks(save.file_name())?
         {
-            save.write(&self.folder)?;
+            save.write(&self.folder, self.named.note.as_ref())?;
         }
         if let Some(recap) = adoption.recap.as_ref().filter(|_| self.ledger.reported.is_none())
             && self.folder.lacks(RECAP)?

@@ -224,14 +224,14 @@ impl Store {
         })
     }
 
+    pub(crate) fn covered_saves(&self) -> Vec<Commit> {
+        self.state().covers.stored.iter().map(|cover| cover.name.save.new).collect()
+    }
+
     /// Returns whether that order's cover is now among those that the next index names.
     pub(crate) fn finish_cover(&self, number: u64) -> bool {
         let covers = &mut self.state().covers;
         let Some((_, cover)) = covers.unfinished.take_if(|(own, _)| *own == number) else { return false };
-        // Of those that earlier attempts have left, the oldest was whole, and the newest may be.
-        if covers.stored.len() > 2 {
-            covers.stored.remove(1);
-        }
         if Mutation::DropCoverEarly.is_active() {
             covers.stored.clear();
         }

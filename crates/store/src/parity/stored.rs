@@ -1,10 +1,10 @@
 //! Covers in the index, and what a survey makes of them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use super::Cover;
-use crate::data_file::Extent;
+use crate::data_file::{DataFileId, Extent};
 use crate::disk::Folder;
 use crate::history::DataFiles;
 use crate::index::{Entry, IndexReader, stream_places};
@@ -30,8 +30,13 @@ impl Store {
 }
 
 impl Cover {
-    /// Those of saves beside a commit, up to `newest`. Their bytes have not been checked. One that cannot be read is left out.
-    pub(crate) fn all_in(folder: &Folder, (old, newest): (Commit, Commit)) -> Vec<Self> {
+    /// Those of saves beside a commit, up to `newest`. Their bytes have not been checked. One that cannot be read is left out,
+    /// and `note` hears why.
+    pub(crate) fn all_in(
+        folder: &Folder,
+        (old, newest): (Commit, Commit),
+        mut note: impl FnMut(io::Error),
+    ) -> Vec<Self> {
         let (mut covers, mut ranks, mut data_files) = (Vec::new(), BTreeMap::new(), DataFiles::new(folder));
         let mut read = || -> io::Result<()> {
             let (mut index, _) = IndexReader::open(folder)?;
@@ -39,17 +44,17 @@ impl Cover {
             loop {
                 match index.next()? {
                     Some(Entry::Covered { rank, streams }) => {
-                        drop(ranks.insert(rank, data_files.streams(streams, drop)))
+                        drop(ranks.insert(rank, data_files.streams(streams, &mut note)))
                     }
                     Some(Entry::Parity { name, streams }) => {
-                        let (ranks, parity) = (std::mem::take(&mut ranks), data_files.streams(streams, drop));
+                        let (ranks, parity) = (std::mem::take(&mut ranks), data_files.streams(streams, &mut note));
                         covers.push(Self { name, ranks, parity });
                     }
                     _ => return Ok(()),
                 }
             }
         };
-        let _ = read();
+        read().unwrap_or_else(note);
         covers.retain(|cover: &Self| {
             let own = cover.name.set.ranks.get(cover.name.place).filter(|_| cover.name.set.is_sound());
             (cover.name.save.old == old && cover.name.save.new <= newest)
@@ -59,8 +64,15 @@ impl Cover {
         covers
     }
 
-    pub(crate) fn is_parity_whole(&self) -> bool {
+    /// Reads its parity and its ranks, but for the blocks that are `checked` already.
+    pub(crate) fn check(&self, checked: &mut BTreeSet<(DataFileId, u64)>) -> io::Result<()> {
         let mut buffer = Vec::new();
-        self.parity.values().flatten().all(|extent| extent.read(&mut buffer).is_ok())
+        for extent in self.streams().flat_map(|streams| streams.values().flatten()) {
+            if !checked.contains(&extent.place()) {
+                extent.read(&mut buffer)?;
+                checked.insert(extent.place());
+            }
+        }
+        Ok(())
     }
 }

@@ -83,7 +83,16 @@ fn chain(machines: &[Machine], rebuild: &Rebuild, save: Commit) -> Vec<u8> {
 
 fn rebuilt(rebuild: &Rebuild, [old, save]: [Commit; 2], bytes: &[u8]) -> Option<Content> {
     let dir = tempfile::tempdir().unwrap();
-    let starts = (Some(old), Some(Resumed { at: save, ranks: rebuild.ranks.clone() }));
+    let starts = (
+        Some(old),
+        Some(Resumed {
+            at: save,
+            ranks: rebuild.ranks.clone(),
+            uncommitted: Vec::new(),
+            note: Default::default(),
+            whole_cover: None,
+        }),
+    );
     let store =
         Arc::new(Store::new(folder_in(dir.path()), save.epoch, RANKS, starts, Default::default(), Arc::default()));
     let is_whole = store.rebuild(rebuild, &mut &bytes[..]).unwrap_or(false);

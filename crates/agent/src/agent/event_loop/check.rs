@@ -1,4 +1,4 @@
-//! Has the store check what it has taken on trust, while the ranks work.
+//! Has the store check what it has taken on trust, before the ranks start.
 
 use std::io;
 

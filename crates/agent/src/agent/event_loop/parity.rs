@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hashferry_store::{Epoch, Exchange, is_disk_error};
+use hashferry_store::{Epoch, Exchange, Job, is_disk_error};
 
 use super::Agent;
 use crate::Event;
@@ -43,8 +43,10 @@ impl Agent<'_> {
 
     /// Parity is the one thing in the folder that the job can do without.
     pub(super) fn free_parity_if_crowded(&mut self) {
-        if self.attempt.as_mut().is_some_and(|attempt| std::mem::take(&mut attempt.is_parity_in_the_way)) {
-            self.disk_thread.give_up_parity();
+        if let Some(attempt) = &mut self.attempt
+            && std::mem::take(&mut attempt.is_parity_in_the_way)
+        {
+            self.disk_thread.send(attempt.epoch, Job::GiveUpCovers, None);
         }
     }
 }
