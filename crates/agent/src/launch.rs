@@ -21,6 +21,8 @@ pub struct Launch {
     pub processes: u32,
     /// Names the job. A folder that holds another is refused.
     pub identity: [u8; 32],
+    /// What else the caller gives the ranks that they must all have alike. It may differ between launches.
+    pub settings: Vec<u8>,
     /// The files that the job's commits come from. A folder whose commits come from others is refused. With them,
     /// rank 0 gets this process's standard input. `None` if `identity` says all.
     pub inputs: Option<Arc<Inputs>>,
@@ -114,6 +116,7 @@ impl Launch {
             accept_changes: false,
             payload: Vec::new(),
             dir: None,
+            settings: Vec::new(),
             invocation: None,
             barred_by: None,
             memory_bytes: None,

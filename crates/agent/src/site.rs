@@ -240,7 +240,7 @@ impl Site {
         let Launch { identity, processes, timeout, pace, shared_storage, tcp_only, .. } = self.launch;
         blake3::hash(&wire::encode(&(
             RELEASE,
-            identity,
+            (identity, &self.launch.settings),
             processes,
             timeout,
             pace,

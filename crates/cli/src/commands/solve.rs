@@ -40,6 +40,7 @@ pub fn solve(arguments: &Solve) -> Result<()> {
     let mut cluster = Cluster::new(options)?;
     cluster.is_served = arguments.serve;
     let mut launcher = Launcher::new(options, &cluster, launch::own_command(RANK_ROLE), job.fingerprint())?;
+    launcher.launch.settings = job.launch_settings();
     launcher.settle_hosts(&mut cluster, arguments.takes_lines())?;
     let mode = Mode { serve: arguments.takes_lines(), ..Mode::default() };
     launcher.launch.rebuild = match &job {

@@ -168,6 +168,32 @@ fn every_host_hears_that_one_has_another_setting() {
 }
 
 #[test]
+fn hosts_that_differ_in_their_settings_of_errors_or_of_a_fit_commit_nothing() {
+    let (port, scratch) = (Port::claim(), Scratch::new());
+    let job = std::fs::read_to_string(scratch.path("ising-ring.json")).unwrap();
+    scratch.write("probed.json", job.replacen('{', r#"{"error_terms": 50,"#, 1));
+    for (number, both) in [
+        ["ising-ring.json", "ising-ring.json --estimate"],
+        ["ising-ring.json", "probed.json"],
+        ["ising-ring.json --fit --within 1h", "ising-ring.json --fit --within 2h"],
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        let hosts = both.into_iter().enumerate().map(|(machine, own)| {
+            let place =
+                format!("--hosts 127.0.0.[9-10] --port {port} --machine {machine} --dir disk-{number}-{machine}");
+            let mut command = scratch.command(&format!("solve {own} -n 2 --commit-every 1 {place}"));
+            command.env("HASHFERRY_SECRET", SECRET);
+            command
+        });
+        for finished in together(hosts) {
+            assert!(!finished.expect(2, &["give every host the same command"]).stderr.contains("committed"));
+        }
+    }
+}
+
+#[test]
 fn every_host_hears_that_the_job_does_not_fit_on_one() {
     let (scratch, port) = (Scratch::new(), Port::claim());
     let start = |machine: u16, memory: &str| {

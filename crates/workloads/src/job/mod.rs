@@ -58,6 +58,12 @@ impl Job {
             Self::Pauli(job) => encoded(&job.additions.errors),
         }
     }
+
+    /// Those, and the terms of a search for a cut-off. The hosts of one launch must agree on them.
+    pub fn launch_settings(&self) -> Vec<u8> {
+        let fit = if let Self::Pauli(job) = self { job.additions.fit } else { None };
+        [self.settings(), encoded(&fit)].concat()
+    }
 }
 
 impl Additions {
