@@ -107,7 +107,8 @@ fn run(arguments: &TestResume, outputs: &[&Path], folder: &Path, every: u64, exp
         }
         printed = log.lines().rev().find_map(|line| line.strip_prefix("[rank 0] ")).map(String::from).or(printed);
         let report: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap_or_default();
-        published = report["result"].as_str().map(String::from).or(published);
+        let bytes = report.get("result_bytes").map(|bytes| format!("the bytes {bytes}"));
+        published = report["result"].as_str().map(String::from).or(bytes).or(published);
         if fs::remove_file(traces.join(REHEARSAL_STOP)).is_err() {
             progress.finish_and_clear();
             let safe_points = (0..arguments.processes).map(|rank| read_trace(traces.join(rank.to_string()))).collect();

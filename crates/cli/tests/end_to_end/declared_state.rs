@@ -31,6 +31,18 @@ fn a_forgotten_variable_is_found() {
 }
 
 #[test]
+fn results_that_are_no_text_are_compared_too() {
+    let (scratch, solver) = (Scratch::new(), example("rehearsed"));
+    scratch.write("deck", "5");
+    let rehearse = |argument| {
+        let command = format!("test-resume -n 1 -- {solver} {argument}");
+        Running::start(&mut scratch.command_after("exec < deck", &command)).finish()
+    };
+    rehearse("").expect(0, &[]);
+    rehearse("forgetful").expect(1, &["does not save", "the bytes [255,15]"]);
+}
+
+#[test]
 fn state_moves_to_any_number_of_processes_and_builds_run_again() {
     let (scratch, solver) = (Scratch::new(), format!("{} everything", example("stepping")));
     let right = scratch.run(&format!("run -n 1 --no-commit -- {solver}")).expect(0, &[]).stdout;
