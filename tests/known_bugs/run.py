@@ -22,7 +22,6 @@ RACES = {
     "a_job_that_is_hit_often_crawls",
     "a_job_that_is_hit_often_gives_up",
     "prediction_refuses_a_job_that_would_fit",
-    "resumed_rank_passes_the_least_budget",
 }
 # These take over half a minute, or a gigabyte of memory.
 SLOW = {

@@ -109,6 +109,7 @@ pub struct Propagator<A> {
     /// The safe point at which this attempt finished a build, or 0.
     built_at: u64,
     may_have_unread_plan: bool,
+    holds_restoring_code: bool,
     /// The most that a safe point has named while a trial was building.
     build_image_bytes: u64,
     /// That of a new job's first safe point, where a restart may cut before the ranks have shown that they build.
@@ -172,6 +173,7 @@ impl<A: Algebra> Propagator<A> {
             searched_for_blind_spots: None,
             built_at: 0,
             may_have_unread_plan: world.is_resumed(),
+            holds_restoring_code: world.is_resumed(),
             build_image_bytes: 0,
             first_image_bytes: None,
             bare_build: engine::Charges::default(),
@@ -306,7 +308,8 @@ impl<A: Algebra> Propagator<A> {
     fn take_steps_of_build(&mut self, world: &mut World, keeps_terms: bool) -> Result<()> {
         self.clock = Instant::now();
         engine::admission_mut(world).note_build();
-        if world.is_resumed() && !self.is_built() {
+        // A restored build has no last phase of its own, after which the code that has run so far would go.
+        if std::mem::take(&mut self.holds_restoring_code) || world.is_resumed() && !self.is_built() {
             world.budget().shed_finished_code();
         }
         while !self.is_built() {

@@ -10,6 +10,7 @@ mod just_enough;
 mod lines;
 mod machine;
 mod parameters;
+mod resumed;
 mod routing;
 mod shapes;
 mod trial;

@@ -126,6 +126,10 @@ impl Servant<'_> {
         if is_another && self.propagator.has_resized_work() {
             self.notes.outdate_latest(world, &mut self.propagator)?;
         }
+        // A `build` line is a phase of its own, so the code of evaluations is not resident beside its code.
+        if wish == Wish::Build {
+            world.budget().shed_finished_code();
+        }
         self.move_to(world, shared, first)?;
         self.propagator.set_errors(header.error_mode(wish != Wish::EvaluationWithoutErrors));
         if is_another || wish == Wish::Build {
@@ -142,6 +146,7 @@ impl Servant<'_> {
             if wish == Wish::Build {
                 self.propagator.commit(world)?;
                 report_if_repeatable(world, header, &self.propagator)?;
+                world.budget().shed_finished_code();
                 return world.answer(id, &postcard::to_stdvec(&(terms, pairs)).expect("plain numbers serialise"));
             }
         }
