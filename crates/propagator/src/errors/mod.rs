@@ -8,6 +8,7 @@
 //!
 //! Whatever those are, a point has strayed if its build has gone `stale`.
 
+mod coincidences;
 mod doubts;
 mod findings;
 mod pass;

@@ -196,6 +196,7 @@ impl<A: Algebra> Propagator<A> {
         let verdict = Verdict {
             circuit: &self.circuit,
             point,
+            built_at: &self.point,
             bounds: self.estimator.bounds(),
             findings: self.state.findings,
             is_at_build,

@@ -3,6 +3,7 @@
 use hashferry_core::{Result, World};
 use hashferry_probe::{Directions, Limits, Sighting};
 
+use super::coincidences::has_coincidence;
 use super::{Accuracy, Bounds, Errors, Findings, MOST_LEFT_OUT, finite};
 use crate::dealt::pieces;
 use crate::{Circuit, Evaluations, Point};
@@ -47,6 +48,7 @@ pub struct TermDoubts {
 pub struct Verdict<'a> {
     pub circuit: &'a Circuit,
     pub point: &'a Point<'a>,
+    pub built_at: &'a Point<'a>,
     pub bounds: &'a Bounds,
     pub findings: Findings,
     pub is_at_build: bool,
@@ -113,7 +115,7 @@ impl Verdict<'_> {
         let (value_doubt, [expected, expected_of_slope]) = (unit * seen.left_out + rounding, self.expected_gaps());
         let gap = (value - norms.constant * seen.constant_worth - norms.largest * seen.value).abs();
         let mut is_off = self.of_terms.is_any_off || gap > expected + CLEAR_GAP * value_doubt;
-        let mut has_unknown_slope = false;
+        let (mut has_unknown_slope, mut may_hide_gap) = (false, false);
 
         let all_directions = losses.tangents.iter().map(|size| size * size).sum::<f64>().sqrt();
         let cancelling = CANCELLING[0].max(directions.most_cancelling());
@@ -125,9 +127,14 @@ impl Verdict<'_> {
             // A lost term may spread until every gate of the parameter turns it, as in a GHZ state.
             let doubt = unit * (depth * margin * tangents + scales * losses.coefficients) + scales * rounding;
             has_unknown_slope |= doubt > MOST_LEFT_OUT * scales * most;
+            may_hide_gap |= doubt > LARGE_GAP * depth * unit;
             is_off |= gap > depth * expected_of_slope + CLEAR_GAP * doubt;
             gap + doubt
         })?;
+        // Where terms cancel, a slope is to be doubted unless the probe is fine enough to show it right.
+        if may_hide_gap && !(is_off || has_unknown_slope) && self.min_coefficient > 0.0 {
+            has_unknown_slope = has_coincidence(world, self.circuit, self.built_at)?;
+        }
         let error = gap + value_doubt;
         Ok(match is_off || (self.has_moved && error > VAGUE * most) {
             true => (error, Accuracy::Strayed),

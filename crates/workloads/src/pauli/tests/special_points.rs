@@ -147,6 +147,19 @@ fn a_slope_that_a_build_lacks_has_strayed() {
     }
 }
 
+/// Some of these probes are too small to see the gap, and not so small that their errors say nothing.
+#[test]
+fn nor_is_it_given_in_silence_under_a_small_probe() {
+    for (seed, family) in (0..).zip(CANCELLING.into_iter().cycle().take(8)) {
+        for terms in [30, 60, 120, 180, 240, 400, 600] {
+            let fields = json!({"min_coefficient": 1e-10, "estimate": false, "error_terms": terms, "evaluate_at": []});
+            let (found, _, of_slopes) = answers(&with(family(&mut Draw::new(seed)), fields), 1).swap_remove(0);
+            let is_doubted = matches!(found.errors.unwrap().accuracy, Accuracy::Strayed | Accuracy::Unknown);
+            assert!(is_doubted || of_slopes.iter().all(|&off| off < 0.02), "{of_slopes:?} by {seed} and {terms}");
+        }
+    }
+}
+
 /// See `journal/slopes-where-terms-cancel.md`.
 #[test]
 #[should_panic = "a slope is off"]
