@@ -37,16 +37,16 @@ def plain_answer(binary: Path, processes: int, built: jobs.Job, point: list[floa
 def wrong_calls(
     calls: list[Answer], pool: list[list[jobs.Job]], new: Path, trusted: Path, folder: Path
 ) -> Iterator[str]:
-    """A call that has built must have the answer of a job at its point, and any other that of the last build."""
-    built, builds = dict[str, object](), 0
+    """Each call must have the answer of a job at the latest build's point. That of `evaluate` is the call's own."""
+    builds = 0
     for number, call in enumerate(calls):
         job, point = call["fields"], call["fields"]["parameters"]
         SEEN[call["call"] + " that builds" * (call["builds"] > builds)] += 1
-        built, builds = job if call["builds"] > builds or call["call"] == "evaluate" else built, call["builds"]
+        built, builds = job | {"parameters": point if call["call"] == "evaluate" else call["built_at"]}, call["builds"]
         if call["call"] == "pool":
             gates = [{"pauli": term["pauli"], "parameter": len(point) + at} for at, (term,) in enumerate(pool)]
             gates = gates + job["gates"] if call["side"] == "start" else job["gates"] + gates
-            built = job | {"gates": gates, "parameters": point + [0.0] * len(pool)}
+            built |= {"gates": gates}
             slopes = plain_answer(trusted, 1, built, point + [0.0] * len(pool), folder)["gradient"][len(point) :]
             wrong = differences(job, {"gradient": call["slopes"]}, {"gradient": slopes})
             yield from (f"WRONG slopes in call {number}: {what}" for what in wrong)

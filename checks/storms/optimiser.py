@@ -13,8 +13,8 @@ import hashferry
 
 
 def show(call: str, **reply: object) -> None:
-    """`fields` has the gates and the point of the call."""
-    known = {"call": call, "fields": objective.fields, "builds": objective.builds}
+    """`fields` has the gates and the point of the call, and `built_at` the point of the latest build."""
+    known = {"call": call, "fields": objective.fields, "builds": objective.builds, "built_at": objective._built_at}
     print(json.dumps(known | reply, default=np.ndarray.tolist), flush=True)
 
 

@@ -9,6 +9,7 @@ from typing import Any
 
 import numpy as np
 
+from hashferry._angles import Angles
 from hashferry._descent import Sample, Vector
 from hashferry._driver import PauliJob, PauliResult, fields_of, noise_parameter, result_of
 from hashferry._native import UsageError
@@ -17,13 +18,10 @@ LIMITS = ("max_weight", "max_length")
 
 
 class MovingJob(PauliJob):
-    # The optimiser takes such slopes from builds to one side.
-    _expected_warnings = ("a cosine of 0",)
-
     def sample(self, point: Vector) -> Sample:
-        """A search has no use for errors or warnings."""
+        """It takes no time for errors."""
         (reply,) = self._ask([{"evaluate": self._checked(point), "errors": False}])
-        return Sample(point, float(reply["value"]), np.array(reply["gradient"], np.float64), reply.get("growth", 1.0))
+        return sample_of(point, result_of(reply))
 
     def build(self, line: Mapping[str, Any]) -> None:
         """Like `rebuild`, with any fields of such a line."""
@@ -33,6 +31,16 @@ class MovingJob(PauliJob):
         """It gives no warning, since the walk may yet leave that point."""
         (reply,) = self._ask([self._checked(point)])
         return result_of(reply)
+
+
+class WalkingJob(MovingJob):
+    # `minimize` takes such slopes from builds to one side.
+    _expected_warnings = ("a cosine of 0",)
+
+
+def sample_of(point: Vector, found: PauliResult) -> Sample:
+    assert found.gradient is not None
+    return Sample(point, float(found.value), found.gradient, found.growth or 1.0)
 
 
 class Builds:
@@ -69,7 +77,7 @@ class Builds:
 
     def _launch(self, job: str | os.PathLike[str] | Mapping[str, Any], name: str) -> MovingJob:
         dir = None if self._dir is None else Path(self._dir, name)
-        return MovingJob(job, self._processes, dir=dir, **self._options)
+        return WalkingJob(job, self._processes, dir=dir, **self._options)
 
     def move_to(self, point: Vector, **floor: float) -> None:
         """Builds at a point. If that does not fit, the ranks end, and the next move starts others."""
@@ -117,6 +125,14 @@ class Builds:
         fields = {**self.fields, "parameters": point, "evaluate_at": [], "estimate": True}
         self.job = self._launch(fields, f"estimate-{zlib.crc32(point.tobytes()):08x}")
         return self.job.result(point)
+
+    def slopes_from_beside(self, point: Vector) -> Vector | None:
+        """Those at a point by a build beside it, unless its own build could lack none."""
+        beside = Angles(self.fields).beside(point)
+        if np.array_equal(beside, point):
+            return None
+        self.move_to(beside)
+        return self.job.sample(point).slopes
 
     def close(self) -> None:
         self.job.close()

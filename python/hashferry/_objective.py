@@ -4,6 +4,7 @@ import hashlib
 import json
 import os
 import threading
+import warnings
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import Any, Literal
@@ -11,18 +12,20 @@ from typing import Any, Literal
 import numpy as np
 from numpy.typing import ArrayLike
 
-from hashferry._builds import LIMITS, MovingJob
+from hashferry._angles import Angles
+from hashferry._builds import LIMITS, MovingJob, sample_of
 from hashferry._descent import Sample, Vector
 from hashferry._driver import (
     MOST_GROWTH,
     BadCallError,
     PauliResult,
+    doubts_of,
     fields_of,
     job_text,
     noise_parameter,
     plain_entries,
 )
-from hashferry._native import InputError, UsageError, pauli_strings
+from hashferry._native import AccuracyWarning, InputError, UsageError, pauli_strings
 from hashferry._strings import first_clash, in_blocks
 
 Entry = dict[str, Any]
@@ -39,8 +42,11 @@ MOST_QUBITS = 1024
 class Objective:
     """The value and the gradient of a `pauli` job at any point, however far from the last.
 
-    Where a point has strayed, it builds there and answers with the new build. So it can be given to any optimiser, as
-    in `scipy.optimize.minimize(objective, objective.parameters, jac=True)`. The value steps a little at each build.
+    Where a point has strayed, it answers with a new build. So it can be given to any optimiser, as in
+    `scipy.optimize.minimize(objective, objective.parameters, jac=True)`. The value steps a little at each build.
+
+    Each build is a little beside its point, since one at the point can lack slopes. It reads the errors at each build
+    and as the point moves on, and gives an `AccuracyWarning` for each kind of doubt that a `PauliJob` would have.
 
     The arguments are those of `PauliJob`. With a `dir`, each of its launches has a folder there. Threads take turns.
     The `noise_factor` of a converted job has a slope of 0 here, and only `evaluate` takes another one.
@@ -66,8 +72,14 @@ class Objective:
         self._lock = threading.RLock()
         self._last: Sample | None = None
         self._job: MovingJob | None = None
-        self._start(self._fields.get("gates"), self._point)
-        self._built_at: Vector | None = self._point
+        self._angles, self._told_doubts = Angles(self._fields), set[str]()
+        self._built_at = self._point if self._shared_job is not None else self._angles.beside(self._point)
+        # The point that the build is beside, if calls can use it, and the latest whose errors it has given.
+        self._built_for: Vector | None = None
+        self._judged: tuple[Vector, list[str]] | None = None
+        self._has_own_gates = True
+        self._start(self._fields["gates"], self._built_at)
+        self._note_build_for(self._point)
 
     @property
     def parameters(self) -> Vector:
@@ -90,13 +102,16 @@ class Objective:
             point = self._checked(parameters)
             held = self._held_places(point)
             if self._last is None or not np.array_equal(point, self._last.point):
-                found = None if self._built_at is None else self._sample(point)
-                if found is None or found.growth > MOST_GROWTH:
-                    self._build_at(point)
+                found = self._sample_if_trusted(point)
+                if found is None:
+                    self._build(self._fields["gates"], self._angles.beside(point))
+                    self._note_build_for(point)
+                    self._judge_build(point)
                     found = self._sample(point)
                 found.slopes[held] = 0
                 self._last = found
             self._point = point
+            self._tell_doubts()
             return self._last.value, self._last.slopes[: len(point)].copy()
 
     def value(self, parameters: ArrayLike) -> float:
@@ -109,8 +124,9 @@ class Objective:
         """All that a build at this point gives there, the errors too. By default that is the latest point."""
         with self._lock:
             point = self._checked(self._point if parameters is None else parameters)
-            if self._built_at is None or not np.array_equal(point, self._built_at):
-                self._build_at(point)
+            if not (self._has_own_gates and np.array_equal(point, self._built_at)):
+                self._build(self._fields["gates"], point)
+                self._note_build_for(point)
             self._point, found = point, vars(self._running().evaluate(self._padded(point)))
         of_slopes = (name for name in found if name.startswith("gradient") and found[name] is not None)
         return PauliResult(**{**found, **{name: found[name][: len(point)] for name in of_slopes}})
@@ -158,9 +174,11 @@ class Objective:
         with self._lock:
             point, pool = self._checked(self._point if parameters is None else parameters), list(pool)
             gates = [gate for number, own in enumerate(pool, len(point)) for gate in self._rotations(own, number)]
-            self._build(self._joined(gates, at), np.append(point, np.zeros(len(pool))))
-            self._point = point
-            return self._sample(point).slopes[len(point) : len(point) + len(pool)]
+            self._build(self._joined(gates, at), np.append(self._angles.beside(point), np.zeros(len(pool))))
+            self._judge_build(point)
+            self._point, found = point, self._sample(point)
+            self._tell_doubts()
+            return found.slopes[len(point) : len(point) + len(pool)]
 
     def add(self, generator: Generator, *, at: Side) -> None:
         """Adds the gate `exp(-iθG/2)`, whose θ is a new last parameter. The strings of G must commute.
@@ -172,8 +190,10 @@ class Objective:
             raise BadCallError(f"the generator's strings {clash} do not commute; add it in several steps")
         with self._lock:
             gates, point = self._joined(self._rotations(generator, len(self._point)), at), np.append(self._point, 0.0)
-            self._build(gates, point)
-            self._fields["gates"], self._point, self._built_at = gates, point, point
+            self._build(gates, np.append(self._angles.beside(self._point), 0.0))
+            self._fields["gates"], self._point = gates, point
+            self._angles = Angles(self.fields)
+            self._note_build_for(point)
 
     def _held_places(self, point: Vector) -> list[int]:
         """An optimiser would find any value by changing the noise."""
@@ -217,13 +237,15 @@ class Objective:
             )
         return gates + own if at == "start" else own + gates
 
-    def _build_at(self, point: Vector) -> None:
-        self._build(self._fields["gates"], point)
-        self._built_at = point
+    def _note_build_for(self, point: Vector) -> None:
+        """The latest build has the job's gates. One at the very point serves no calls, unless it could lack nothing."""
+        self._has_own_gates = True
+        self._built_for = point if np.array_equal(self._built_at, self._angles.beside(point)) else None
 
     def _build(self, gates: list[Entry], point: Vector) -> None:
         """On the same ranks, unless they have no room for so many parameters, or take no gates."""
-        self._built_at = self._last = None
+        self._built_for = self._last = self._judged = None
+        self._built_at, self._has_own_gates = point, False
         other = {} if gates is self._launched_gates else {"gates": gates, "absorb": bool(self._fields.get("absorb"))}
         if len(point) > self._room or (other and not self._takes_gates):
             return self._start(gates, point)
@@ -244,7 +266,7 @@ class Objective:
             self.builds += 1
             return
         self._room = max(len(point) + SPARE_PARAMETERS, 2 * len(point))
-        # Without the errors there would be no growth. No replay asks for more than that.
+        # Without the errors there would be no growth. No call then asks for more than that.
         fields = {**self._fields, "gates": gates, "parameters": self._padded(point), "errors": True}
         fields["takes_gates"] = self._takes_gates
         options = dict(self._options)
@@ -259,7 +281,40 @@ class Objective:
         return self._job
 
     def _sample(self, point: Vector) -> Sample:
-        return self._running().sample(self._padded(point))._replace(point=point)
+        """Errors can take many times as long as a replay, so small steps go by the latest."""
+        job, padded = self._running(), self._padded(point)
+        if self._judged is None or self._angles.are_near(point, self._judged[0]):
+            return job.sample(padded)._replace(point=point)
+        found = job.result(padded)
+        self._judged = (point, doubts_of(vars(found)))
+        return sample_of(point, found)
+
+    def _judge_build(self, point: Vector) -> None:
+        """Its errors at its own point stand for those at the one that it is beside. Growth needs that pass anyway."""
+        if self._judged is None and self._fields.get("errors") is not False:
+            self._judged = (point, doubts_of(vars(self._running().result(self._padded(self._built_at)))))
+
+    def _sample_if_trusted(self, point: Vector) -> Sample | None:
+        """There is none if a new build would do better."""
+        if self._built_for is None or self._angles.has_left(self._built_at, point):
+            return None
+        self._judge_build(self._built_for)
+        could_gain = self._fields.get("min_coefficient") is not None and not np.array_equal(point, self._built_for)
+        # A build that had strayed before is too coarse, and so would the next be.
+        had_strayed, found = "strayed" in self._doubts(), self._sample(point)
+        has_strayed = found.growth > MOST_GROWTH or ("strayed" in self._doubts() and not had_strayed)
+        return None if could_gain and has_strayed else found
+
+    def _doubts(self) -> list[str]:
+        return [] if self._judged is None else self._judged[1]
+
+    def _tell_doubts(self) -> None:
+        """Once for each kind, since a search has many builds."""
+        for doubt in self._doubts():
+            if doubt not in self._told_doubts:
+                self._told_doubts.add(doubt)
+                text = f"the objective's value and gradient may be far off: their accuracy is {doubt!r}. "
+                warnings.warn(text + "`evaluate` gives a point's errors. Truncate less", AccuracyWarning, stacklevel=3)
 
     def _padded(self, point: Vector) -> Vector:
         return np.pad(point, (0, self._room - len(point)))

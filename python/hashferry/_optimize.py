@@ -16,7 +16,7 @@ from numpy.typing import NDArray
 
 from hashferry._builds import Builds
 from hashferry._descent import Curvature, Sample, Vector, descend, dot
-from hashferry._driver import MOST_GROWTH, Accuracy, Verdict, doubts_of
+from hashferry._driver import MOST_GROWTH, Accuracy, PauliResult, Verdict, doubts_of
 from hashferry._native import AccuracyWarning, BudgetError
 from hashferry._surroundings import TURN, Promise, Surroundings, largest_coefficient
 
@@ -64,6 +64,7 @@ class Minimum:
     parameters: Vector
     value: float
     gradient: Vector
+    """By a build a little beside the point, since one at the point can lack slopes."""
     is_converged: bool
     """Searches around the point found nothing lower. False if it had no builds or no room left for them, or if a
     cut-off leaves no slope or is too coarse to tell."""
@@ -106,7 +107,8 @@ def minimize(
     The start and each step are logged with their values, and given to `callback` as the parameters and the value. If
     that raises `StopIteration`, the walk ends there, and has not converged.
 
-    One more build at the end gives the estimated error, unless the job has `"estimate": false`.
+    At the end, one more build gives the gradient, and two more the estimated errors, unless the job has
+    `"estimate": false`. Neither `builds` nor `max_builds` counts those.
 
     One build is alive at a time. `options` are those of `PauliJob`. With a `dir`, each build is kept in a folder
     within it, and the same call after a crash builds none of them again.
@@ -120,20 +122,32 @@ def minimize(
             is_converged = walk.run(max_builds)
         except StopIteration:
             is_converged = False
-        point, value, gradient, _ = walk.best
-        point, found = builds.pinned(point), walk.result
+        point, found, count, slopes = builds.pinned(walk.best.point), walk.result, builds.count, None
+        try:
+            slopes = builds.slopes_from_beside(point)
+        except BudgetError as error:
+            LOG.warning("the gradient may lack slopes, since a build beside the minimum needs more memory: %s", error)
         try:
             found = builds.estimated(point, found)
         except BudgetError as error:
             LOG.warning("the minimum has no estimated error, since that needs more memory: %s", error)
-        if found.gradient is not None:
-            gradient[builds.held] = found.gradient[builds.held]
+        found = found if slopes is None else with_slopes(found, slopes)
+        assert found.gradient is not None
         if labels := " and ".join(map(repr, doubts_of(vars(found)))):
             doubt = f"the minimum may be far off: its accuracy is {labels}. Read its errors, or truncate less"
             warnings.warn(doubt, AccuracyWarning, stacklevel=2)
         bounds = (found.value_error, found.gradient_error, found.kept, found.accuracy)
         errors = (*bounds, found.value_estimated_error, found.gradient_estimated_error, found.verdict)
-        return Minimum(point, value, gradient, is_converged, builds.count, walk.history, walk.noise, *errors)
+        return Minimum(point, walk.best.value, found.gradient, is_converged, count, walk.history, walk.noise, *errors)
+
+
+def with_slopes(found: PauliResult, slopes: Vector) -> PauliResult:
+    """The errors of other slopes hold for these once their distance is added."""
+    distances = abs(slopes - np.asarray(found.gradient))
+    bound, estimate = (
+        None if own is None else own + distances for own in (found.gradient_error, found.gradient_estimated_error)
+    )
+    return dataclasses.replace(found, gradient=slopes, gradient_error=bound, gradient_estimated_error=estimate)
 
 
 class Walk:

@@ -55,12 +55,11 @@ class Surroundings:
     def __init__(self, fields: Mapping[str, Any]) -> None:
         rates: dict[int, dict[int, float]] = collections.defaultdict(lambda: collections.defaultdict(float))
         self._steep: set[tuple[int, float]] = set()
-        for gate in (gate for entry in fields["gates"] for gate in entry.get("block") or [entry]):
-            if gate.get("parameter") is not None and gate.get("scale") != 0:
-                if abs(scale := gate.get("scale") or 1) > USUAL_SCALE and "noise" not in gate:
-                    self._steep.add((int(gate["parameter"]), scale))
-                for qubit in qubits_of(gate):
-                    rates[qubit][int(gate["parameter"])] += abs(gate.get("scale") or 1)
+        for gate in varied_gates(fields):
+            if abs(scale := gate.get("scale") or 1) > USUAL_SCALE and "noise" not in gate:
+                self._steep.add((int(gate["parameter"]), scale))
+            for qubit in qubits_of(gate):
+                rates[qubit][int(gate["parameter"])] += abs(scale)
         count = len(fields.get("parameters") or ())
         fastest, crowd = np.zeros(count), np.full(count, FULL_TURNS)
         for own in rates.values():
@@ -110,6 +109,12 @@ class Surroundings:
 
         ends = sorted(map(free_search, STARTS), key=lambda end: end.value)
         return [Promise(point + end.point * self.units, -end.value) for end in ends]
+
+
+def varied_gates(fields: Mapping[str, Any]) -> Iterator[Mapping[str, Any]]:
+    """Those that a parameter acts on."""
+    gates = (gate for entry in fields["gates"] for gate in entry.get("block") or [entry])
+    return (gate for gate in gates if gate.get("parameter") is not None and gate.get("scale") != 0)
 
 
 def largest_coefficient(fields: Mapping[str, Any]) -> float:

@@ -73,7 +73,8 @@ def test_a_folder_changes_no_step_and_a_second_call_builds_nothing(
         hashferry.minimize(ring(), 2, dir=tmp_path)
     jobs.append(None)
     assert hashferry.minimize(ring(), 2, dir=tmp_path).history == best.history
-    assert [job.summary["resumed_from_round"] > 0 for job in jobs[4:]] == [True] * 3 + [False] * (best.builds - 3)
+    # One more gives the gradient.
+    assert [job.summary["resumed_from_round"] > 0 for job in jobs[4:]] == [True] * 3 + [False] * (best.builds - 2)
 
 
 def test_it_builds_no_point_twice_and_stops_at_the_noise(monkeypatch: pytest.MonkeyPatch) -> None:
@@ -86,7 +87,7 @@ def test_it_builds_no_point_twice_and_stops_at_the_noise(monkeypatch: pytest.Mon
 
     monkeypatch.setattr(MovingJob, "sample", note)
     best = hashferry.minimize(ring(), 1, tolerance=1e-12)
-    assert best.is_converged and len(set(points)) == len(points) == best.builds
+    assert best.is_converged and len(set(points)) == len(points) == best.builds + 1
     assert 1e-6 < best.noise < 0.02 and best.builds <= hashferry.minimize(ring(), 1).builds
     # With no cut-off, one build is right everywhere.
     exact = hashferry.minimize(ring(min_coefficient=None), 1)
@@ -103,6 +104,7 @@ def test_it_takes_a_file_and_a_folder_and_says_when_it_ran_out_of_builds(tmp_pat
     assert sorted(path.name[:-9] or path.name for path in (tmp_path / "kept").iterdir()) == [
         "build-1",
         "build-2",
+        "build-3",
         "estimate",
     ]
     # Its second build is at another point.
