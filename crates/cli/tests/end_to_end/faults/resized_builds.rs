@@ -14,7 +14,7 @@ use serde_json::{Value, json};
 use super::copy_folder;
 use super::rebuilds::{POINT, STEP, ask};
 use super::solvers::solver;
-use crate::support::{Running, Scratch, assert_close, eventually, result_bits};
+use crate::support::{Port, Running, Scratch, assert_close, eventually, result_bits};
 
 pub const GOES_ON: &str = "and the build, which goes on after";
 
@@ -235,6 +235,39 @@ fn served_after_a_resize(changes: Value) -> (Scratch, Running, &'static str) {
     run.next_json();
     assert!(run.stderr().contains(GOES_ON), "{}", run.stderr());
     (scratch, run, launch)
+}
+
+#[test]
+fn the_clients_of_a_resized_build_are_told_once_it_is_gone_even_if_its_point_comes_back() {
+    // Each of the others doubles the terms, unless its angle is 0.
+    let own =
+        ["Y0", "Z0 Z1", "X1", "Y1 Y2", "Z2 X3"].repeat(40).into_iter().map(|it| json!({"pauli": it, "parameter": 0}));
+    let others = (4..22).map(|site| json!({"pauli": format!("X0 X{site}"), "parameter": 1}));
+    let gates = Vec::from_iter(own.chain(others));
+    let changes = json!({
+        "qubits": 22, "observable": [{"pauli": "Z0", "coefficient": 1}], "gates": gates, "parameters": [0.3, 0],
+        "min_coefficient": 1e-9, "slope_floor": 0, "max_weight": 22, "evaluate_at": [],
+    });
+    for other_build in [r#"{"build": [0.1, 0]}"#, r#"{"build": [0.7, 0.7]}"#] {
+        let (scratch, port) = (Scratch::new(), Port::claim());
+        scratch.vary("ising-ring.json", "job.json", changes.clone());
+        scratch.write("secret", "a secret of the tests");
+        let place = format!("job.json --port {port} --secret-file secret");
+        crash_after(&scratch, &format!("solve {place} -n 2 --serve --dir state"), 3);
+        // A build that is refused has then been committed in part, in place of the resized one.
+        let options = "--resize --memory 12MiB --commit-every 1";
+        let job = scratch.start(&format!("solve {place} -n 3 --serve --dir state {options}"));
+        let [mut one, mut other] = [(); 2].map(|()| scratch.start(&format!("ask {place}")));
+        assert_eq!(one.next_json(), other.next_json());
+        assert!(ask(&mut one, POINT).get("value").is_some() && job.stderr().contains(GOES_ON), "{}", job.stderr());
+        other.send_line(other_build);
+        let reply = other.next_json();
+        assert_eq!(reply["out_of_memory"] == true, other_build.contains("0.7"), "{reply}");
+        assert_eq!(ask(&mut other, r#"{"build": [0.3, 0]}"#)["built"], true);
+        assert!(ask(&mut other, POINT).get("value").is_some());
+        one.send_line(POINT);
+        assert_eq!(one.next_json()["replaced"], true);
+    }
 }
 
 fn lose_a_pair(scratch: &Scratch) {
