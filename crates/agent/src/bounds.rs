@@ -262,6 +262,9 @@ pub const CLIENT_FAREWELL: Duration = Duration::from_secs(2);
 /// several other hosts.
 pub const CLIENT_PADDED_LULLS: u32 = 5;
 
+/// How often its patience with a silent desk may double. That makes most of a default timeout.
+pub const MAX_CLIENT_DOUBLINGS: u32 = 4;
+
 /// The unanswered calls that it keeps. At three for each pause, a slow host has over 5 s for its handshake.
 pub const MAX_CLIENT_CALLS: usize = 32;
 

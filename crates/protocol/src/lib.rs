@@ -108,8 +108,8 @@ pub use report::{
 };
 pub use roll_call::RollCall;
 pub use serving::{
-    Account, Allowance, Ask, Backlog, Bytes, Desk, Link, Opening, Pin, Refusals, Roles, Roster, Run, Session, Shown,
-    ToClient, Turn, Turns, Whereabouts, Wish,
+    Account, Allowance, Approval, Ask, Backlog, Bytes, Desk, DeskView, Link, Opening, Pin, Refusals, Roles, Roster,
+    Run, SeatCount, Session, Shown, ToClient, Turn, Turns, Whereabouts, Wish,
 };
 pub use shares::Shares;
 pub use strain::Strain;

@@ -61,6 +61,8 @@ pub enum Mutation {
     WaitForStalled,
     /// Forget between attempts whose turn it is.
     ForgetTurn,
+    /// Serve a new client though the attempt may have been replaced.
+    ServeUnheard,
     /// Let a host stand in for the reader, though its file differs.
     ReadAnyFile,
     /// Give a silent host's place away, whatever the rest know and hold.

@@ -517,6 +517,7 @@ impl Node {
         // A leader's own member answers at once, which may let the leader move on again.
         loop {
             self.member.obey(&self.directive, &mut self.actions);
+            self.repeat_taken_seats();
             self.stocker.follow(&self.config, &self.directive, &mut self.member.report, now, &mut self.actions);
             self.send_report(is_beat, now);
             let Some(leader) = self.leader.as_mut().filter(|_| now >= self.defers_until) else { break };

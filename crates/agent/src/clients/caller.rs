@@ -16,7 +16,10 @@ use mio::{Interest, Token};
 
 use super::rota::Rota;
 use super::trouble::{Cause, Failures, Trouble};
-use crate::bounds::{CLIENT_FAREWELL, CLIENT_FIRST_PAUSE, CLIENT_LONGEST_PAUSE, CLIENT_PADDED_LULLS, MAX_CLIENT_CALLS};
+use crate::bounds::{
+    CLIENT_FAREWELL, CLIENT_FIRST_PAUSE, CLIENT_LONGEST_PAUSE, CLIENT_PADDED_LULLS, MAX_CLIENT_CALLS,
+    MAX_CLIENT_DOUBLINGS,
+};
 use crate::mailbox::{self, EventQueue, Mailbox};
 use crate::net::{ANY_MACHINE, Connection, Directory, Endpoint, Handshake, Purpose};
 
@@ -70,6 +73,7 @@ impl Caller {
             last_heard: None,
             born: now,
             ids: (0, 0),
+            successors: 0,
             has_turn: false,
             has_had_desk: false,
             failures: Failures::default(),
@@ -97,6 +101,7 @@ impl Drop for Caller {
 struct Call {
     connection: Connection,
     address: SocketAddr,
+    purpose: Purpose,
     /// Those that are yet to be made. A call through another host has two.
     handshakes: Vec<Handshake>,
     /// The host that it has reached.
@@ -105,7 +110,7 @@ struct Call {
     claim: Option<Option<Run>>,
     /// See [`Pin::hear`].
     may_rename: bool,
-    /// When it was dialled, or last brought a sound chunk.
+    /// When it was dialled, or last brought bytes.
     heard: Instant,
     /// The attempt in which that host says that it runs rank 0.
     desk_of: Option<u64>,
@@ -144,6 +149,8 @@ struct Search {
     born: Instant,
     /// The ids that follow the last reply and the last request.
     ids: (u64, u64),
+    /// How often a call to the desk has given way to another to the same, since the last reply.
+    successors: u32,
     has_turn: bool,
     has_had_desk: bool,
     failures: Failures,
@@ -192,6 +199,12 @@ impl Search {
         3 * self.beat
     }
 
+    /// For how long the desk may be silent. A new call begins a long request or reply again, which on a slow way only adds to
+    /// the load. So each that brings no reply doubles this.
+    fn desk_lull(&self) -> Duration {
+        self.lull() * (1 << self.successors.min(MAX_CLIENT_DOUBLINGS))
+    }
+
     fn is_waiting(&self) -> bool {
         self.ids.0 < self.ids.1
     }
@@ -219,7 +232,7 @@ impl Search {
     /// The call to the desk, if that is heard, and no host knows of a later attempt.
     fn sound_desk(&self, now: Instant) -> Option<&Call> {
         let is_newest = |call: &&Call| call.desk_of.is_some() && call.desk_of >= self.hint.map(|hint| hint.attempt);
-        self.calls.get(&self.desk?).filter(is_newest).filter(|call| now - call.heard <= self.lull())
+        self.calls.get(&self.desk?).filter(is_newest).filter(|call| now - call.heard <= self.desk_lull())
     }
 
     /// Makes the calls and the beats that are due, and returns when the next are.
@@ -326,6 +339,15 @@ impl Search {
     }
 
     fn dial(&mut self, address: &io::Result<SocketAddr>, purpose: Purpose, may_rename: bool, now: Instant) {
+        // A far host has yet to answer. More calls would only push others out of its places for strangers.
+        let lull = self.lull();
+        let is_under_way = |call: &Call| {
+            let is_alike = address.as_ref().is_ok_and(|address| (call.address, call.purpose) == (*address, purpose));
+            is_alike && call.claim.is_none() && now - call.heard <= lull
+        };
+        if let Some(call) = self.calls.values_mut().find(|call| is_under_way(call)) {
+            return call.may_rename |= may_rename;
+        }
         self.failures.calls.note_call(address);
         let &Ok(address) = address else { return };
         self.last_token += 1;
@@ -343,6 +365,7 @@ impl Search {
                 let call = Call {
                     connection,
                     address,
+                    purpose,
                     handshakes,
                     machine: ANY_MACHINE,
                     claim: None,
@@ -472,7 +495,7 @@ impl Search {
             ToClient::Closed => call.opening = None,
             ToClient::Turn { is_own, .. } if is_desk => self.has_turn = *is_own,
             ToClient::Reply(id, _) if is_desk => {
-                (self.ids.0, self.last_reply) = (id.saturating_add(1), now);
+                (self.ids.0, self.last_reply, self.successors) = (id.saturating_add(1), now, 0);
                 self.note_progress(now);
                 self.pin.settle();
             }
@@ -486,8 +509,10 @@ impl Search {
     /// A host says that it runs rank 0.
     fn consider(&mut self, token: usize, now: Instant) {
         let (new, old) = (&self.calls[&token], self.desk.and_then(|desk| self.calls.get(&desk)));
-        let is_better = old.is_none_or(|old| new.desk_of > old.desk_of || now - old.heard > self.lull());
+        let is_better = old.is_none_or(|old| new.desk_of > old.desk_of || now - old.heard > self.desk_lull());
         if is_better && self.desk != Some(token) {
+            let is_successor = old.is_some_and(|old| old.desk_of == new.desk_of) && self.is_waiting();
+            self.successors = if is_successor { self.successors + 1 } else { 0 };
             let opening = new.opening.clone();
             self.has_had_desk |= opening.is_some();
             self.desk.replace(token).and_then(|old| self.calls.remove(&old));

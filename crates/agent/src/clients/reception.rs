@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use hashferry_control::wire::MAX_MESSAGE_BYTES;
 use hashferry_protocol::{
-    Allowance, Ask, Desk, Link, MAX_CLIENTS, Opening, REQUESTS_AT_ONCE, REQUESTS_PER_CLIENT, Refusals, Roster, Run,
-    STANDING_BYTES, Shown, ToClient, Turn, Whereabouts, Wish,
+    Allowance, Approval, Ask, Desk, Link, MAX_CLIENTS, Opening, REQUESTS_AT_ONCE, REQUESTS_PER_CLIENT, Refusals,
+    Roster, Run, STANDING_BYTES, Shown, ToClient, Whereabouts, Wish,
 };
 use mio::{Interest, Registry, Token};
 use rustix::process::{Resource, getrlimit};
@@ -317,10 +317,10 @@ impl Reception {
         }
     }
 
-    /// Lets the desk act on what it has heard, and on the directive's turn.
-    pub fn tend(&mut self, named: Turn, now: Duration) {
+    /// Lets the desk act on what it has heard, and on the directive.
+    pub fn tend(&mut self, approval: Approval, now: Duration) {
         let Some(open) = &mut self.open else { return };
-        for link in open.desk.tend(&self.refusals, named, longest_request_bytes, now) {
+        for link in open.desk.tend(&self.refusals, approval, longest_request_bytes, now) {
             let Link::Connection(token) = link else { continue };
             // The kernel would otherwise keep what the client has not read.
             let forget =

@@ -28,9 +28,9 @@ pub struct Connection<Stream = mio::net::TcpStream> {
 /// What a call of [`Connection::receive`] has found.
 pub struct Received<T> {
     pub messages: Vec<T>,
-    /// A sound chunk has come, if only a beat.
+    /// Some bytes have come, if only a beat. On a slow way, a whole chunk may take longer than any silence may last.
     pub has_life: bool,
-    /// One has brought a part of a message, and not its end.
+    /// They have left a chunk or a message unfinished.
     pub has_part: bool,
     /// It has stopped so as not to hold up others. No new event will say that more is waiting.
     pub has_more: bool,
@@ -121,13 +121,14 @@ impl<Stream: Read + Write> Connection<Stream> {
     fn take<T: DeserializeOwned>(&mut self, mut bytes: &[u8], most: usize, all: &mut Received<T>) -> io::Result<()> {
         self.open_bytes += bytes.len();
         while let Some(body) = self.chunks.take(&mut bytes)? {
-            (self.open_bytes, all.has_life) = (bytes.len(), true);
+            self.open_bytes = bytes.len();
             let mut body = &body[..];
             while !body.is_empty() {
                 all.messages.extend(self.frames.take(&mut body, most)?);
                 all.has_part |= self.frames.partial_bytes() > 0;
             }
         }
+        (all.has_life, all.has_part) = (true, all.has_part || self.open_bytes > SEAL_BYTES);
         if self.open_bytes > SEAL_BYTES + CLIENT_CHUNK_BYTES {
             return Err(io::Error::new(io::ErrorKind::InvalidData, "a chunk is too long"));
         }
@@ -139,7 +140,7 @@ impl<Stream: Read + Write> Connection<Stream> {
 mod tests {
     use std::os::unix::net::UnixStream;
 
-    use hashferry_protocol::{Allowance, Ask, Desk, Link, Refusals, ToClient, Turn, Wish};
+    use hashferry_protocol::{Allowance, Approval, Ask, Desk, Link, Refusals, SeatCount, ToClient, Wish};
 
     use super::*;
 
@@ -183,6 +184,13 @@ mod tests {
     }
 
     #[test]
+    fn bytes_are_life_before_their_chunk_is_whole() {
+        let chunk = Chain::default().chunk(&[0; 1000]);
+        let (part, beat) = (read::<Ask>(&chunk[..500]), read::<Ask>(&Chain::default().chunk(&[])));
+        assert!(part.has_life && part.has_part && beat.has_life && !beat.has_part);
+    }
+
+    #[test]
     fn a_message_or_a_chunk_that_is_too_long_is_refused_at_once() {
         let long_message = Chain::default().chunk(&101_u32.to_le_bytes());
         let long_chunk = Chain::default().chunk(&vec![0; 1 << 20]);
@@ -196,6 +204,7 @@ mod tests {
         let mut rng = fastrand::Rng::with_seed(2);
         let (mut desk, refusals) = (Desk::new(1, 60, false, None), Refusals::default());
         let (allowance, mut requests) = (Allowance { shared_bytes: 50, standing_bytes: 20 }, 0);
+        let approval = Approval { seats: SeatCount { attempt: 1, seats: u64::MAX }, ..Approval::default() };
         for _ in 0..200_000 {
             let body: Vec<u8> =
                 (0..rng.usize(..120)).map(|_| [0, 0, 1, 1, 2, 255, rng.u8(..)][rng.usize(..7)]).collect();
@@ -207,7 +216,7 @@ mod tests {
                 assert_eq!(postcard::from_bytes(&wire::encode(&ask)[4..]).as_ref(), Ok(&ask));
                 let client = rng.usize(..3);
                 let _ = desk.hear((client as u64, Link::Connection(client)), allowance, ask);
-                desk.tend(&refusals, Turn::Unknown, || 70, std::time::Duration::ZERO);
+                desk.tend(&refusals, approval, || 70, std::time::Duration::ZERO);
                 if let Some(hashferry_protocol::Shown::Requests(id, shown)) = desk.show(&refusals, 30) {
                     assert!(shown.iter().all(|request| request.len() <= 70));
                     requests += 1;

@@ -157,7 +157,7 @@ impl Leader {
     /// Takes the place of the leader of `last`, who was last heard at `heard`, and did without the machines `away`.
     pub fn succeed(&mut self, last: &Directive, heard: Duration, away: Vec<u16>) {
         (self.directive.progress, self.directive.stake) = (last.progress, last.stake);
-        self.directive.turn = last.turn;
+        self.directive.approval.turn = last.approval.turn;
         self.membership.predecessor = Some((last.leader, heard));
         (self.missed, self.directive.catch_up) = (away, last.catch_up.clone());
         if self.since - heard > self.config.lull() {

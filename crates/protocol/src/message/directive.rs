@@ -64,7 +64,9 @@ pub struct Directive {
     pub roles: crate::Roles,
     /// What hosts with no history of their own tell clients.
     pub served_run: Option<crate::Run>,
-    pub turn: crate::Turn,
+    /// As the desk has reported them.
+    pub taken_seats: crate::SeatCount,
+    pub approval: crate::Approval,
     pub commits: Commits,
     /// The end of the job's list of files, until every member has it.
     pub list: ListTail,

@@ -77,6 +77,8 @@ pub struct MachineState {
     pub failures_before_reply: u32,
     /// The last client that has given up its turn here.
     pub finished_client: Option<u64>,
+    /// As its directive has them.
+    pub taken_seats: crate::SeatCount,
     /// See [`Config::points_file`].
     pub points_file: Option<u64>,
     /// The counter of the last epoch that it entered.
@@ -340,8 +342,7 @@ pub struct CrewState {
     pub asked_after: u64,
     /// It runs here, and the reader is not heard.
     pub lacks_reader: bool,
-    /// As its desk has decided, if the job takes one client at a time.
-    pub turn: Option<crate::Turn>,
+    pub desk: crate::DeskView,
     /// Up to this safe point, the ranks are finding out whether the job fits.
     pub trial_until: u64,
     /// The need on which they were admitted then.

@@ -1,7 +1,7 @@
 //! What a node knows that concerns the job's clients.
 
 use super::Node;
-use crate::{Run, Turn};
+use crate::{Approval, Run};
 
 impl Node {
     /// A host that is in no attempt, and has taken part in no settled run, goes by its leader, and failing that by its folder.
@@ -20,12 +20,19 @@ impl Node {
 
     /// A client needs no more. Any host takes that word, since no desk may be open.
     pub fn note_finished_client(&mut self, client: u64) {
-        if self.directive.turn.holder() == Some(client) {
+        if self.directive.approval.turn.holder() == Some(client) {
             self.member.report.finished_client = Some(client);
         }
     }
 
-    pub fn turn(&self) -> Turn {
-        self.directive.turn
+    pub fn approval(&self) -> Approval {
+        self.directive.approval
+    }
+
+    pub(super) fn repeat_taken_seats(&mut self) {
+        // Writing to a state that reports share would copy it.
+        if self.member.report.taken_seats != self.directive.taken_seats {
+            self.member.report.taken_seats = self.directive.taken_seats;
+        }
     }
 }

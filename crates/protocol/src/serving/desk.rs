@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::seat::{Announced, Seat};
-use super::{Allowance, Ask, Bytes, ToClient, Turn, Turns, Wish};
+use super::{Allowance, Approval, Ask, Bytes, DeskView, ToClient, Turn, Turns, Wish};
 use crate::Intake;
 use crate::bounds::{KEPT_REFUSALS, MAX_CLIENTS, REQUESTS_AT_ONCE, SEAT_GRACE};
 use crate::mutation::Mutation;
@@ -50,6 +50,9 @@ pub struct Desk {
     account_bytes: u64,
     /// In the order in which they are served next.
     seats: VecDeque<Seat>,
+    /// How many seats have been taken, and how many of those the directive has [approved](super::approval).
+    taken_seats: u64,
+    approved_seats: u64,
     /// Counts the announcements.
     tickets: u64,
     /// The id that rank 0 answers next, and the client and the id that it stands for, and so on.
@@ -65,7 +68,18 @@ impl Desk {
     pub fn new(attempt: u64, account_bytes: u64, has_reader: bool, turns: Option<Turns>) -> Self {
         let account_bytes = if Mutation::KeepNoAccount.is_active() { u64::MAX } else { account_bytes };
         let (seats, shown) = Default::default();
-        Self { attempt, account_bytes, seats, tickets: 0, shown, has_reader, end: None, turns }
+        Self {
+            attempt,
+            account_bytes,
+            seats,
+            taken_seats: 0,
+            approved_seats: 0,
+            tickets: 0,
+            shown,
+            has_reader,
+            end: None,
+            turns,
+        }
     }
 
     /// A client has one link at a time, and the last words of an old one may come after the first of a new one. So this
@@ -91,7 +105,9 @@ impl Desk {
                 let is_spare = |seat: &Seat| seat.link.is_err() && self.holder() != Some(seat.client);
                 self.seats.iter().position(is_spare).and_then(|place| self.seats.remove(place));
             }
-            self.seats.push_back(Seat::new(client, link, oldest));
+            // A reader knows all that the job has answered.
+            self.taken_seats += u64::from(!self.has_reader && !Mutation::ServeUnheard.is_active());
+            self.seats.push_back(Seat::new(client, self.taken_seats, link, oldest));
             self.seats.len() - 1
         });
         let seat = &mut self.seats[place];
@@ -147,12 +163,24 @@ impl Desk {
     /// Forgets clients that have not called again, passes the turn on, replies to what needs no work, and grants room.
     /// Returns the links of the clients that have lost their seats, which must be closed.
     ///
-    /// `named` is the directive's turn. A request that is longer than the account may have `most_bytes`.
-    pub fn tend(&mut self, refusals: &Refusals, named: Turn, most_bytes: impl Fn() -> u64, now: Duration) -> Vec<Link> {
+    /// A request that is longer than the account may have `most_bytes`.
+    pub fn tend(
+        &mut self,
+        refusals: &Refusals,
+        approval: Approval,
+        most_bytes: impl Fn() -> u64,
+        now: Duration,
+    ) -> Vec<Link> {
+        let named = approval.turn;
+        self.approved_seats = self.approved_seats.max(approval.seats.of(self.attempt));
         let is_gone = |seat: &Seat| seat.link.is_err_and(|since| now - since >= SEAT_GRACE);
         let mut lost = self.dismiss(|seat| is_gone(seat) || named == Turn::Finished(seat.client));
         if let Some(turns) = &mut self.turns {
-            turns.tend(named, self.seats.iter().map(|seat| seat.client), now);
+            turns.tend(
+                named,
+                self.seats.iter().map(|seat| (seat.client, seat.is_listening() && seat.waits_for_desk())),
+                now,
+            );
         }
         for seat in &mut self.seats {
             seat.tend(now);
@@ -209,19 +237,22 @@ impl Desk {
         self.attended().any(|(_, seat)| waits(seat) && !seat.has_stalled(now))
     }
 
-    /// What the directive is to say, if the job takes one client at a time.
-    pub fn turn(&self) -> Option<Turn> {
-        self.turns.as_ref().map(|turns| turns.own)
+    pub fn view(&self) -> DeskView {
+        DeskView { turn: self.turns.as_ref().map(|turns| turns.own), seats: self.taken_seats }
     }
 
     fn holder(&self) -> Option<u64> {
-        self.turn()?.holder()
+        self.view().turn?.holder()
     }
 
     /// The seats that may get grants and passes, with their places.
     fn attended(&self) -> impl Iterator<Item = (usize, &Seat)> {
         let has_turn = |seat: &Seat| self.turns.as_ref().is_none_or(|turns| turns.serves(seat.client));
-        self.seats.iter().enumerate().filter(move |(_, seat)| seat.is_listening() && has_turn(seat))
+        let is_approved = |seat: &Seat| seat.number <= self.approved_seats;
+        self.seats
+            .iter()
+            .enumerate()
+            .filter(move |(_, seat)| is_approved(seat) && seat.is_listening() && has_turn(seat))
     }
 
     fn served(&self) -> impl Iterator<Item = (usize, &Seat)> {

@@ -4,6 +4,7 @@
 //! which lasts for one attempt and keeps nothing that a client cannot send again. Long requests wait at their
 //! clients until the desk has room for them.
 
+mod approval;
 mod backlog;
 mod desk;
 mod pin;
@@ -15,6 +16,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub use approval::{Approval, DeskView, SeatCount};
 pub use backlog::{Backlog, Session};
 pub use desk::{Desk, Link, Refusals, Shown};
 use hashferry_control::Budgets;

@@ -14,8 +14,8 @@ pub enum Turn {
     Free,
     Held {
         client: u64,
-        /// For how long open desks have waited for it to call, all together.
-        absent_seconds: u64,
+        /// For how long open desks have had nothing to do for it, all together.
+        silent_seconds: u64,
     },
     /// The holder has told some host that it needs no more.
     Finished(u64),
@@ -27,7 +27,7 @@ impl Turn {
     }
 
     fn of(client: u64) -> Self {
-        Self::Held { client, absent_seconds: 0 }
+        Self::Held { client, silent_seconds: 0 }
     }
 }
 
@@ -37,15 +37,20 @@ pub struct Turns {
     /// The directive's.
     named: Turn,
     timeout: Duration,
-    /// When the desk opened and how long the holder had been absent by then, until that takes its seat.
-    awaited: Option<(Duration, u64)>,
+    /// When this desk opened or last had something to do for the holder, and how long that had been silent by then.
+    silence: (Duration, Duration),
+    /// The holder had something for it to do at the last look, which may be long ago.
+    was_busy: bool,
+    /// It has had a seat here, so it has left if it has none.
+    was_seated: bool,
 }
 
 impl Turns {
-    /// An absent holder keeps the turn for `timeout`.
+    /// A silent holder keeps the turn for `timeout`, and after that until another client wants it.
     pub fn new(named: Turn, timeout: Duration, now: Duration) -> Self {
-        let earlier = if let Turn::Held { absent_seconds, .. } = named { absent_seconds } else { 0 };
-        Self { own: named, named, timeout, awaited: Some((now, earlier)) }
+        let earlier = if let Turn::Held { silent_seconds, .. } = named { silent_seconds } else { 0 };
+        let silence = (now, Duration::from_secs(earlier));
+        Self { own: named, named, timeout, silence, was_busy: false, was_seated: false }
     }
 
     /// A client says whom it last knew to have the turn.
@@ -55,22 +60,27 @@ impl Turns {
         }
     }
 
-    /// `seated` are the desk's clients, in order.
-    pub(super) fn tend(&mut self, named: Turn, mut seated: impl Iterator<Item = u64> + Clone, now: Duration) {
+    /// `seats` has the desk's clients in order, each with whether it waits for the desk and takes its replies.
+    pub(super) fn tend(&mut self, named: Turn, seats: impl Iterator<Item = (u64, bool)> + Clone, now: Duration) {
         self.named = named;
-        if let Turn::Held { client, absent_seconds } = &mut self.own {
-            if seated.clone().any(|other| other == *client) {
-                (*absent_seconds, self.awaited) = (0, None);
+        let mut place = None;
+        if let Turn::Held { client, silent_seconds } = &mut self.own {
+            place = seats.clone().position(|(other, _)| other == *client);
+            let is_busy = seats.clone().any(|seat| seat == (*client, true));
+            if std::mem::replace(&mut self.was_busy, is_busy) || is_busy {
+                self.silence = (now, Duration::ZERO);
+            }
+            let silence = (now - self.silence.0 + self.silence.1).min(self.timeout);
+            (*silent_seconds, self.was_seated) = (silence.as_secs(), self.was_seated || place.is_some());
+            if (self.was_seated && place.is_none()) || named == Turn::Finished(*client) {
+                self.own = Turn::Free;
+            } else if silence < self.timeout {
                 return;
             }
-            let absence = self.awaited.map(|(since, earlier)| now - since + Duration::from_secs(earlier));
-            match absence.filter(|absence| *absence < self.timeout && named != Turn::Finished(*client)) {
-                Some(absence) => return *absent_seconds = absence.as_secs(),
-                None => self.own = Turn::Free,
-            }
         }
-        if let Some(client) = seated.next() {
-            (self.own, self.awaited) = (Turn::of(client), None);
+        let mut in_turn = seats.clone().skip(place.unwrap_or(0)).chain(seats);
+        if let Some((client, _)) = in_turn.find(|(_, is_waiting)| *is_waiting) {
+            (self.own, self.was_busy, self.was_seated) = (Turn::of(client), true, true);
         }
     }
 

@@ -45,6 +45,8 @@ struct Client {
     replies: u8,
     /// It makes no call.
     is_away: bool,
+    /// It keeps its link, and neither speaks nor listens.
+    is_asleep: bool,
 }
 
 struct Host {
@@ -105,7 +107,7 @@ impl Service {
             let mut backlog = Backlog::new(rng.u64(..));
             (0..REQUESTS).for_each(|request| backlog.push(vec![number, request]));
             backlog.close(None);
-            Client { backlog, wire: None, old_wire: None, replies: 0, is_away: false }
+            Client { backlog, wire: None, old_wire: None, replies: 0, is_away: false, is_asleep: false }
         };
         let (clients, (hosts, refusals, served)) = ((0..CLIENTS).map(client).collect(), Default::default());
         Self {
@@ -131,9 +133,9 @@ impl Service {
         else {
             return drop(self.hosts.remove(&machine));
         };
-        let named = self.world.agent(machine).expect("it runs").node.turn();
+        let named = self.world.agent(machine).expect("it runs").node.approval();
         if self.hosts.get(&machine).is_none_or(|host| host.epoch != epoch) {
-            let turns = self.takes_turns.then(|| Turns::new(named, self.turn_timeout, now));
+            let turns = self.takes_turns.then(|| Turns::new(named.turn, self.turn_timeout, now));
             let desk = Desk::new(epoch.counter, ACCOUNT_BYTES, false, turns);
             self.hosts.insert(machine, Host { epoch, desk, pass: None, has_failed: false });
         }
@@ -148,7 +150,7 @@ impl Service {
         for link in host.desk.tend(&self.refusals, named, || 2, now) {
             self.clients.iter_mut().for_each(|client| _ = client.wire.take_if(|wire| wire.link == link));
         }
-        self.world.view(machine).into_iter().for_each(|view| view.turn = host.desk.turn());
+        self.world.view(machine).into_iter().for_each(|view| view.desk = host.desk.view());
         if host.pass.is_none()
             && let Some(Shown::Requests(id, requests)) = host.desk.show(&self.refusals, 12)
         {
@@ -186,7 +188,7 @@ impl Service {
             }
             desk.hang_up(link, now);
         }
-        let Some(desk) = newest.filter(|_| !client.is_away) else { return Ok(()) };
+        let Some(desk) = newest.filter(|_| !client.is_away && !client.is_asleep) else { return Ok(()) };
         let wire = client.wire.get_or_insert_with(|| {
             self.links += 1;
             let session =
@@ -377,8 +379,42 @@ fn restarts_do_not_begin_the_wait_for_an_absent_holder_anew() {
 }
 
 #[test]
+fn a_holder_that_asks_nothing_gives_way_after_the_timeout_and_gets_the_turn_again() {
+    let mut service = Service::with_a_holder(1);
+    (service.clients[0].is_away, service.clients[0].is_asleep) = (false, true);
+    assert!(service.await_other(2 * TIMEOUT).is_some_and(|time| time >= TIMEOUT - millis(100)));
+    service.clients[0].is_asleep = false;
+    assert_eq!(service.run(usize::MAX), Ok(true));
+}
+
+/// The desk's host is cut off, alone or with the leader, and a client reaches only that one.
+fn serves_newcomer_behind_a_cut(side: &[u16]) -> bool {
+    let mut service = Service::new(1, false, 1);
+    service.clients.iter_mut().for_each(|client| client.is_away = true);
+    (0..10).for_each(|_| service.tick().unwrap());
+    service.world.partition(side);
+    service.clients[0].is_away = false;
+    let old = service.hosts[&0].epoch;
+    while service.served.is_empty() {
+        service.tick().unwrap();
+    }
+    service.hosts.values().all(|host| host.epoch == old)
+}
+
+#[test]
+fn a_desk_that_may_have_been_replaced_serves_no_new_client() {
+    for side in [&[0][..], &[0, 1]] {
+        assert!(!serves_newcomer_behind_a_cut(side), "{side:?}");
+        plant(Some(Mutation::ServeUnheard));
+        let is_caught = serves_newcomer_behind_a_cut(side);
+        plant(None);
+        assert!(is_caught, "{side:?}");
+    }
+}
+
+#[test]
 fn a_client_that_takes_no_replies_gets_one_pass_and_holds_up_nobody() {
-    let (mut desk, refusals, mut passes) = (Desk::new(0, 1 << 20, false, None), Refusals::default(), [0; 2]);
+    let (mut desk, refusals, mut passes) = (Desk::new(0, 1 << 20, true, None), Refusals::default(), [0; 2]);
     let opening = Opening { allowance: Allowance { shared_bytes: 99, standing_bytes: 99 }, ..Opening::default() };
     let mut clients = [0, 1].map(|number| {
         let mut backlog = Backlog::new(u64::from(number) << 60);

@@ -88,7 +88,7 @@ impl Agent<'_> {
     fn open_desk(&mut self, now: Duration) {
         let (Some(attempt), reader) = (&self.attempt, self.reader()) else { return };
         let takes_turns = self.config.rebuild == Rebuild::WithRecap && reader.is_none();
-        let turns = takes_turns.then(|| Turns::new(self.node.turn(), self.config.timeout, now));
+        let turns = takes_turns.then(|| Turns::new(self.node.approval().turn, self.config.timeout, now));
         let desk = Desk::new(attempt.epoch.counter, account_bytes(), reader.is_some(), turns);
         let is_own = reader == Some(self.config.machine);
         // Its own launcher may still be on a connection, from when rank 0 ran elsewhere.
@@ -156,11 +156,11 @@ impl Agent<'_> {
 
     /// Gives a rank 0 that waits what the desk has. Returns whether there is something new to report.
     pub(super) fn show_requests(&mut self, now: Duration) -> bool {
-        self.reception.tend(self.node.turn(), now);
-        let turn = self.reception.desk().and_then(|desk| desk.turn());
+        self.reception.tend(self.node.approval(), now);
+        let desk = self.reception.desk().map(|desk| desk.view()).unwrap_or_default();
         let view = self.attempt.as_ref().and_then(|attempt| self.node.crew(attempt.epoch));
-        let has_turn_passed = view.is_some_and(|view| std::mem::replace(&mut view.turn, turn) != turn);
-        self.show_to_rank_0() || has_turn_passed
+        let has_news = view.is_some_and(|view| std::mem::replace(&mut view.desk, desk) != desk);
+        self.show_to_rank_0() || has_news
     }
 
     fn show_to_rank_0(&mut self) -> bool {

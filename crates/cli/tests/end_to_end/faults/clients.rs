@@ -237,6 +237,30 @@ fn a_client_gives_up_and_says_why_if_no_large_packet_passes_one_way() {
     }
 }
 
+/// The first host has all ranks, and so needs no other to say how far the job has grown.
+#[test]
+fn a_host_that_has_been_replaced_unawares_tells_no_client_of_fewer_steps() {
+    let scratch = scratch(json!({"gradient": false}));
+    let Some(network) = Namespace::new(&scratch) else { return };
+    let solve = "solve job.json -n 2 --spares 2 --serve --hosts 127.0.0.[2-4] --secret-file secret";
+    let mut hosts =
+        [0, 1, 2].map(|machine| network.start(&format!("{solve} --machine {machine} --dir disk-{machine}")));
+    let visit = |host: u16, steps: usize| {
+        let mut client =
+            network.start(&format!("ask job.json --hosts 127.0.0.{host} --secret-file secret --timeout 3min"));
+        assert_eq!(client.next_json()["grown_steps"], steps);
+        ask(&mut client, &json!({"steps": steps}).to_string());
+        assert_eq!(ask(&mut client, STEP)["steps"], steps + 1);
+        client.finish().expect(0, &[]);
+    };
+    hosts.iter_mut().for_each(|host| host.wait_for_log("started"));
+    visit(2, 0);
+    network.cut(&both_ways(&[(1, 2), (1, 3)]));
+    hosts[1].wait_for_log("resumed from");
+    visit(3, 1);
+    visit(2, 2);
+}
+
 #[test]
 fn a_client_grows_a_job_through_the_loss_of_each_host() {
     let line = |number: usize| if number.is_multiple_of(4) { point(1) } else { STEP.into() };

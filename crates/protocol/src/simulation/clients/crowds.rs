@@ -9,7 +9,7 @@ use crate::bounds::{MAX_CLIENTS, REQUESTS_AT_ONCE, STALL, STANDING_BYTES};
 use crate::mutation::{Mutation, plant};
 use crate::simulation::schedules::assert_pass;
 use crate::simulation::world::{Checked, millis};
-use crate::{Allowance, Ask, Backlog, Desk, Link, Opening, Refusals, Session, Shown, ToClient, Turn};
+use crate::{Allowance, Approval, Ask, Backlog, Desk, Link, Opening, Refusals, Session, Shown, ToClient};
 
 const ACCOUNT_BYTES: u64 = 200_000;
 const LONGEST_REQUEST_BYTES: u64 = 300_000;
@@ -83,7 +83,7 @@ impl Client {
 fn serve_a_crowd(seed: u64) -> Checked {
     let (mut rng, refusals) = (Rng::with_seed(seed), Refusals::default());
     let mut clients = Vec::from_iter((0..rng.usize(2..=MAX_CLIENTS)).map(|_| Client::draw(&mut rng)));
-    let (mut desk, mut links) = (Desk::new(0, ACCOUNT_BYTES, false, None), 0);
+    let (mut desk, mut links) = (Desk::new(0, ACCOUNT_BYTES, true, None), 0);
     let (mut now, mut last_reply) = (Duration::ZERO, Duration::ZERO);
     // Each client that stalls may get a grant once, and then costs one wait.
     let patience = STALL * (1 + clients.iter().filter(|client| client.stalls_at.is_some()).count() as u32);
@@ -98,7 +98,7 @@ fn serve_a_crowd(seed: u64) -> Checked {
             }
             last_reply = if client.step((number, &mut links), &mut desk, &mut rng)? { now } else { last_reply };
         }
-        for link in desk.tend(&refusals, Turn::Unknown, || LONGEST_REQUEST_BYTES, now) {
+        for link in desk.tend(&refusals, Approval::default(), || LONGEST_REQUEST_BYTES, now) {
             clients.iter_mut().for_each(|client| _ = client.wire.take_if(|wire| wire.link == link));
         }
         let (standing, pass) = (clients.len() as u64 * STANDING_BYTES, REQUESTS_AT_ONCE as u64 * LONGEST_REPLY_BYTES);
