@@ -10,7 +10,7 @@ from pathlib import Path
 from signal import SIGCONT, SIGINT, SIGKILL, SIGSTOP, SIGTERM, SIGUSR1
 
 from launch import Process, is_alive, send
-from record import ONLY_HALF, RESTART, logged, of_kind
+from record import ONLY_HALF, RESTART, asked_token, logged, of_kind
 from trial import PATIENCE_S, TIMEOUT_S, Stuck, Trial
 
 SHORT_S = TIMEOUT_S / 3
@@ -261,7 +261,7 @@ def vouch_for_half(trial: Trial, seen: int) -> None:
 
     if trial.machines == 2 and not trial.settle(unless=is_refused):
         trial.finish(1)
-        trial.start(more="--take-over")
+        trial.start(more=f"--take-over={asked_token(trial.recorder.events)}")
         trial.settle()
         announce(trial, "stop, to go on without --take-over", trial.launch.processes(), [])
         pids = [process.pid for process in trial.launch.processes()]

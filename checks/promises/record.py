@@ -73,6 +73,11 @@ def periods(events: list[Event], kind: str) -> list[list[Event]]:
     return [events[start:end] for start, end in itertools.pairwise([*starts, len(events)])]
 
 
+def asked_token(events: list[Event]) -> str:
+    """What the last refusal has printed for `--take-over` or `--accept-loss`."""
+    return logged(events, re.compile(r"--(?:take-over|accept-loss)=(\w+)"))[-1][1]
+
+
 def logged(events: list[Event], pattern: re.Pattern[str]) -> list[tuple[float, str]]:
     """The time and first group of each line of standard error that matches."""
     return [

@@ -40,7 +40,7 @@ from case import Case
 from connections import established
 from faults import competing, filtering, suspended
 from launch import Launch, send
-from record import COMMIT, ONLY_HALF, RESTART, RESUME, Recorder, logged
+from record import COMMIT, ONLY_HALF, RESTART, RESUME, Recorder, asked_token, logged
 from trial import TIMEOUT_S, Stuck
 
 FAULTS_A_JOB = 5
@@ -114,7 +114,7 @@ def hosts(case: Case) -> None:
                 case.finish(launches + returned, 1)
                 if not logged(case.recorder.events[seen:], ONLY_HALF):
                     raise Stuck("the hosts ended without saying that only half of the folders have a vote")
-                case.finish(start(range(2), "--take-over"))
+                case.finish(start(range(2), f"--take-over={asked_token(case.recorder.events)}"))
                 return
             case.finish(launches)
             launches = returned
@@ -303,7 +303,8 @@ def outage(case: Case) -> None:
     with case.recorder.expecting(18, "both copies lost", says=[rf"error: .*{names[0]}"], never=[COMMIT.pattern]):
         case.finish([case.start_host(names, k, f"--dir host-{k}") for k in range(3)], 1)
     case.recorder.add("loss")
-    case.finish([case.start_host(names, k, f"--dir host-{k} --accept-loss") for k in range(3)])
+    token = asked_token(case.recorder.events)
+    case.finish([case.start_host(names, k, f"--dir host-{k} --accept-loss={token}") for k in range(3)])
 
 
 def folders(case: Case) -> None:
@@ -327,7 +328,7 @@ def folders(case: Case) -> None:
     with case.recorder.expecting(29, name, says=says, never=[COMMIT.pattern]):
         case.finish(start(), 1)
     case.recorder.add("loss")
-    case.finish(start("--accept-loss"))
+    case.finish(start(f"--accept-loss={asked_token(case.recorder.events)}"))
 
 
 SCENARIOS = {

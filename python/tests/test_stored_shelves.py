@@ -47,6 +47,6 @@ def test_a_local_save_resumes_and_so_does_the_commit_beside_it(step, lost, liste
     if lost != "nothing":
         refused = command("run", *options, "--", "python", "solver.py")
         assert (refused.returncode, refused.stdout) == (1, "") and "give --take-over" in refused.stderr
-        options.append("--take-over")
+        options.append(next(word for word in refused.stderr.split() if word.startswith("--take-over=")))
     ended = command("run", *options, "--", "python", "solver.py")
     assert ended.stdout == f"{json.loads(listed.read_text())['locally-saved'][step]}\n", ended.stderr

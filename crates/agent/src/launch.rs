@@ -77,6 +77,8 @@ pub struct Launch {
     pub accept_loss: bool,
     /// Let a bare majority of folders resume without the rest, though they are copies or have just been opened.
     pub take_over: bool,
+    /// What a refusal has printed for those two. Without it, they count only beside most of the job's votes.
+    pub token: Option<String>,
     /// Carry on from a folder that was committed at another P, or on fewer machines.
     pub resize: bool,
     /// Whether the job makes its state again if both copies of a rank are lost.
@@ -139,6 +141,7 @@ impl Launch {
             bind: false,
             accept_loss: false,
             take_over: false,
+            token: None,
             resize: false,
             rebuild: Rebuild::Never,
             entrance: None,

@@ -10,7 +10,7 @@
 //! | [`watch`], [`serve_tracer`] | a solver whose opens are recorded, and its tracer |
 //! | [`Entrance`], [`Service`], [`ask`] | a job that takes clients, and one of those |
 //! | [`Event`], [`Outcome`], [`Error`] | what a launch tells its caller |
-//! | [`status`], [`Inquirer`], [`glance`], [`committed_size`], [`drain`] | calls about a job, from outside it |
+//! | [`status`], [`Inquirer`], [`glance`], [`committed_size`], [`drain`], [`init`] | calls about a job, from outside it |
 //! | [`Room`], [`DiskWatch`], [`blame`] | what a host has room for, and which of its limits has been reached |
 
 mod agent;
@@ -53,7 +53,8 @@ pub use hashferry_protocol::{
 pub use identity::{Inputs, TRACER_ROLE, serve_tracer, watch};
 pub use launch::{Entrance, Hosts, Launch, Placement, Reckoning, SharedOutlook};
 pub use launcher::{
-    Barrier, DefaultFolder, exit_on_early_signals, make_room_for_files, run, serve_child, settle_hosts, tell_refusal,
+    Barrier, DefaultFolder, exit_on_early_signals, init, make_room_for_files, run, serve_child, settle_hosts,
+    tell_refusal,
 };
 pub use net::{is_own, resolve_all};
 pub use recap::RecapSource;

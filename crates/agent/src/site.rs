@@ -68,6 +68,8 @@ pub struct Site {
     pub follows_own_commit: bool,
     /// Rank 0 gets requests, from a launcher or from clients.
     pub takes_requests: bool,
+    /// Other hosts may have joined this one in an earlier launch, whatever its folder says.
+    pub may_have_grown: bool,
 }
 
 impl Site {
@@ -98,6 +100,7 @@ impl Site {
             has_committed: false,
             follows_own_commit: false,
             takes_requests: false,
+            may_have_grown: false,
         }
     }
 
@@ -141,6 +144,8 @@ impl Site {
             shared_storage,
             accept_loss,
             take_over,
+            token: self.launch.token.clone(),
+            may_have_grown: self.may_have_grown,
             resize,
             rebuild: self.launch.rebuild,
             arrangement,
@@ -335,6 +340,8 @@ impl Site {
         // A budget that the user chose was meant for the machine's own ranks, not for those that it takes over.
         let most_bytes = if self.is_rearranged(layout) || launch.reckoning.is_some() { share_bytes } else { u64::MAX };
         let most_bytes = most_bytes.min(crate::mappable_bytes().unwrap_or(u64::MAX));
+        // A token is for the loss that the leader has named, and no other.
+        let accepts_loss = launch.accept_loss && launch.token.is_none();
         Welcome {
             size: launch.processes,
             local_rank: 0,
@@ -355,8 +362,8 @@ impl Site {
             commit_every: if let Pace::EveryRounds(rounds) = launch.pace { Some(rounds) } else { None },
             resume: None,
             is_resume_of_this_launch,
-            accepts_loss: launch.accept_loss,
-            may_drop_journal: launch.accept_changes && launch.accept_loss,
+            accepts_loss,
+            may_drop_journal: launch.accept_changes && accepts_loss,
             inherited: None,
         }
     }

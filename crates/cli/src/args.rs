@@ -45,6 +45,8 @@ pub enum Command {
     Status(Status),
     /// Have a running job go on without this host
     Drain(Drain),
+    /// Say once that a job on one host is new, if other hosts could join it
+    Init(Init),
     /// Print a named benchmark job
     Example(Example),
 }
@@ -222,6 +224,13 @@ pub struct Drain {
 }
 
 #[derive(Args)]
+pub struct Init {
+    /// The job's state folder, which is made if there is none
+    #[arg(long)]
+    pub dir: PathBuf,
+}
+
+#[derive(Args)]
 pub struct Example {
     /// Without one, the names are listed
     #[arg(value_parser = known_name())]
@@ -273,12 +282,12 @@ pub struct CommitOptions {
     /// How often to resume without progress before giving up; 0 gives up at the first failure [default: 10]
     #[arg(long, value_name = "N")]
     pub max_restarts: Option<u32>,
-    /// If both copies of part of the last commit are lost, go further back, to the start if need be
-    #[arg(long, requires = "dir")]
-    pub accept_loss: bool,
-    /// Let a bare majority resume, or half beside empty hosts, on your word that no folder here is out of date
-    #[arg(long, requires = "dir")]
-    pub take_over: bool,
+    /// If part of the last commit is lost, go further back, to the start if need be. The refusal prints the TOKEN
+    #[arg(long, value_name = "TOKEN", num_args = 0..=1, require_equals = true, requires = "dir")]
+    pub accept_loss: Option<Option<String>>,
+    /// Let a bare majority resume, on your word that no folder here is out of date. Fewer need the refusal's TOKEN
+    #[arg(long, value_name = "TOKEN", num_args = 0..=1, require_equals = true, requires = "dir")]
+    pub take_over: Option<Option<String>>,
     /// Carry on from a folder that was committed at another P; a larger P keeps a half-done build
     #[arg(long, requires = "dir")]
     pub resize: bool,

@@ -7,7 +7,7 @@ use std::time::Duration;
 use hashferry_agent::{DefaultFolder, Event, Launch, OWN_PROGRAM, Outcome, Pace, Placement};
 use rustix::process::{Signal, getpid, kill_process};
 
-use crate::args::Options;
+use crate::args::{CommitOptions, Options};
 use crate::cluster::{Cluster, OtherInput};
 use crate::display::{self, Monitor};
 use crate::error::{Error, ErrorKind, Result, failed, usage};
@@ -29,6 +29,16 @@ pub fn heed_signals() -> Result<()> {
 /// `--timeout`, or its default.
 pub fn timeout(options: &Options) -> Duration {
     options.commits.timeout.unwrap_or(Launch::TIMEOUT)
+}
+
+/// A token for one option must not lend its weight to the other, which a script may have kept.
+fn token(commits: &CommitOptions) -> Result<Option<String>> {
+    match (&commits.accept_loss, &commits.take_over) {
+        (Some(one), Some(other)) if one != other => Err(usage(
+            "--accept-loss and --take-over have different tokens; give only the one that the job has asked for",
+        )),
+        (one, other) => Ok(one.clone().or(other.clone()).flatten()),
+    }
 }
 
 /// A launch, and this host's part in telling the user about it.
@@ -65,8 +75,9 @@ impl Launcher {
             interfaces: cluster.interfaces(),
             cores_per_rank: options.cluster.cores_per_rank,
             bind: options.cluster.bind,
-            accept_loss: commits.accept_loss,
-            take_over: commits.take_over,
+            accept_loss: commits.accept_loss.is_some(),
+            take_over: commits.take_over.is_some(),
+            token: token(commits)?,
             resize: commits.resize,
             trace: options.trace.clone(),
             entrance: cluster.is_served.then(|| cluster.entrance()).transpose()?,

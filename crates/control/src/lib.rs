@@ -70,6 +70,8 @@ pub mod env {
     pub const TRUST_BUILDS: &str = "HASHFERRY_TRUST_BUILDS";
     /// A user sets it to 1 to vouch that a job's options name all that it reads. Its ranks are then not traced.
     pub const INPUTS_NAMED: &str = "HASHFERRY_INPUTS_NAMED";
+    /// Inside MPI, a user sets it to the token that a refusal has printed. It stands for `--take-over=TOKEN`.
+    pub const TAKE_OVER: &str = "HASHFERRY_TAKE_OVER";
     /// Where a user may put the job's secret. Ranks do not inherit it, since a solver may log its environment.
     pub const SECRET: &str = "HASHFERRY_SECRET";
 }

@@ -179,7 +179,12 @@ impl<'a> Census<'a> {
         !added.is_empty() && are_quorum(&[added, self.those(Worth::Sound)].concat(), machines)
     }
 
-    /// Whether they would be, on the user's word that none has gone back.
+    /// Whether no other folders can have gone on without these, unless one of these has gone back unseen.
+    pub fn has_most_votes(&self) -> bool {
+        2 * self.voters().len() > usize::from(self.record.machines)
+    }
+
+    /// Whether they would be a quorum, on the user's word that none has gone back.
     pub fn is_quorum_on_trust(&self) -> bool {
         let copies = self.those(Worth::Copy).into_iter().filter(|folder| !has_missed(folder.seat, self.fence));
         2 * (self.voters().len() + copies.count()) > usize::from(self.record.machines)

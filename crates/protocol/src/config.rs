@@ -31,6 +31,10 @@ pub struct Config {
     pub accept_loss: bool,
     /// The user vouches that no folder has gone back.
     pub take_over: bool,
+    /// What a refusal has printed for those two. Without it, they count only beside most of the votes.
+    pub token: Option<String>,
+    /// If this host is the whole list, others may have joined it in an earlier launch.
+    pub may_have_grown: bool,
     pub resize: bool,
     pub rebuild: Rebuild,
     pub arrangement: Arrangement,

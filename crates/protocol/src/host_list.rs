@@ -64,6 +64,8 @@ pub enum Decision {
     /// Ask again. There is a reason if that may take long.
     Pending(Option<String>),
     Placed(Arc<HostList>),
+    /// The host that was asked has no job yet, for this reason.
+    NoJob(String),
 }
 
 fn digest_of(thing: &impl Serialize) -> u64 {

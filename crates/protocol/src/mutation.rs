@@ -75,6 +75,10 @@ pub enum Mutation {
     ForgetBuild,
     /// Take the hosts that a shorter list leaves out for lost.
     LoseUnlisted,
+    /// Take the user's word for any folders, and for any commit.
+    SkipToken,
+    /// Let a lone host with an empty folder start a job that others could have joined.
+    FoundUnasked,
     /// One of the store's.
     #[cfg(test)]
     Store(StoreMutation),

@@ -19,6 +19,7 @@ use super::member::Member;
 use super::message::{CrewView, Directive, Gossip, Ident, Phase, Report, Setback, Surveyed};
 use super::news::News;
 use super::{Action, Config};
+use crate::recovery::lone_host;
 use crate::{Application, Culprit, Error, Event, Fault, HostList};
 
 /// The whole protocol of one agent. Tell it what has happened, then call [`Node::step`]. Times count from any start.
@@ -73,6 +74,7 @@ impl Node {
     /// `setback` is a failure that only whoever started this agent knows of.
     pub fn new(config: Arc<Config>, life: u64, standing: Standing, setback: Option<Setback>, now: Duration) -> Self {
         let (me, list) = (Ident { machine: config.machine, life }, Arc::new(config.host_list()));
+        let wait = lone_host::why_wait(&config, &standing).map(|why| Event::LocalNotice(format!("waiting: {why}")));
         Self {
             configured: (list.edition(), 0),
             applications: BTreeMap::new(),
@@ -101,7 +103,7 @@ impl Node {
             next_beat: now,
             last_left_out: now,
             watched_until: now,
-            actions: Vec::new(),
+            actions: wait.map(Action::Tell).into_iter().collect(),
             config,
             list,
             me,

@@ -1,7 +1,11 @@
 //! The rules that decide whether some machines may carry on a job, and from which record.
 
+pub mod lone_host;
+pub mod word;
+
 use hashferry_store::{Adoption, Commit, Epoch, Lineage, Record, Stake};
 
+use self::word::Token;
 use super::census::{self, Census, Folder, Worth};
 use super::leader::Loans;
 use super::message::{Report, Work};
@@ -23,6 +27,9 @@ pub enum Ruling {
 
 pub fn rule(config: &Config, reports: &[&Report]) -> Ruling {
     let are_all_here = reports.len() == config.hosts.len();
+    if reports.iter().any(|report| lone_host::why_wait(config, &report.standing).is_some()) {
+        return Ruling::Wait;
+    }
     let Some(census) = Census::take(config, reports) else {
         return match lost_history(config, reports) {
             _ if !are_all_here => Ruling::Wait,
@@ -31,17 +38,20 @@ pub fn rule(config: &Config, reports: &[&Report]) -> Ruling {
         };
     };
     let (record, machines) = (census.record, usize::from(census.record.machines));
+    let has_token = || Token::of(config, &census).is_given(config);
+    let accepts_loss = || config.accept_loss && has_token();
     if !are_all_here {
-        let is_enough = census.is_quorum() || (config.take_over && census.is_quorum_on_trust());
+        let is_enough = census.is_quorum()
+            || (config.take_over && (census.has_most_votes() || (census.is_quorum_on_trust() && has_token())));
         return if is_enough && can_take_over(config, &census) { Ruling::Resume(record) } else { Ruling::Wait };
     }
     let [sound, copies] = [Worth::Sound, Worth::Copy].map(|worth| census.those(worth).len());
-    if census.has_unlisted(config) && !config.accept_loss && !census.is_quorum_on_trust() {
+    if census.has_unlisted(config) && !accepts_loss() && !census.is_quorum_on_trust() {
         return Ruling::Lost(too_short(config, &census));
     }
     // Half of the folders meet the majority of every commit. But the other half may have gone on beside empty hosts too,
     // which leaves no trace here, so it takes the user's word.
-    let is_half_enough = config.take_over || config.accept_loss || Mutation::TrustHalf.is_active();
+    let is_half_enough = (config.take_over && has_token()) || accepts_loss() || Mutation::TrustHalf.is_active();
     let are_enough = |folders: usize| 2 * folders > machines || (2 * folders == machines && is_half_enough);
     if are_enough(sound) || config.pace == Pace::Never {
         return Ruling::Resume(record);
@@ -52,13 +62,13 @@ pub fn rule(config: &Config, reports: &[&Report]) -> Ruling {
     // A call that has failed proves nothing, and the first write would destroy what it did not read.
     if let Some(what) = name_unread(config, reports) {
         let way = match 2 * sound == machines {
-            true => how_to_vouch(config),
-            false => "replace it with a copy by `dd bs=4096 conv=noerror,sync`, which may undo the last commit",
+            true => Token::of(config, &census).to_take_over(config),
+            false => "replace it with a copy by `dd bs=4096 conv=noerror,sync`, which may undo the last commit".into(),
         };
         let message = format!("{what}. Launch again once it can be read. If it is beyond repair, {way}");
         return Ruling::Lost(Error::new(ErrorKind::Resumable, message));
     }
-    if config.accept_loss {
+    if accepts_loss() {
         return Ruling::Resume(record);
     }
     // Nobody is left to ask, and folders may have been moved in good faith. The user is told of the doubt.
@@ -73,33 +83,26 @@ pub fn rule(config: &Config, reports: &[&Report]) -> Ruling {
     let reasons = [name_lost_folders(config, &census), name_outdated(config, &census), name_copies(config, &census)];
     let what = reasons.into_iter().flatten().collect::<Vec<_>>().join(", and ");
     if 2 * sound == machines || (sound == 0 && 2 * copies == machines) {
-        return Ruling::Lost(only_half(config, &what));
+        return Ruling::Lost(only_half(config, &census, &what));
     }
-    Ruling::Lost(tried_backup(config, &census, &what).unwrap_or_else(|| loss(&what)))
+    Ruling::Lost(tried_backup(config, &census, &what).unwrap_or_else(|| loss_of(config, reports, &what)))
 }
 
-fn only_half(config: &Config, what: &str) -> Error {
+fn only_half(config: &Config, census: &Census<'_>, what: &str) -> Error {
     let message = format!(
         "only half of the job's folders have a vote: {what}. If the other half has gone on without these, it holds \
          newer commits, so launch with its folders. If it has not, {}",
-        how_to_vouch(config)
+        Token::of(config, census).to_take_over(config)
     );
     Error::new(ErrorKind::Failed, message)
-}
-
-/// Ranks that another launcher has started never take over, and have no setting for that.
-fn how_to_vouch(config: &Config) -> &'static str {
-    match config.placed {
-        Some(_) => "give the setting accept_loss, for one launch",
-        None => "give --take-over on every host, for one launch",
-    }
 }
 
 fn too_short(config: &Config, census: &Census<'_>) -> Error {
     let (then, now) = (census.record.machines, config.machines());
     let message = format!(
         "the job ran on {then} machines, and those that are not among these {now} may hold a newer commit. List them too. \
-         If their folders are gone, give up any such commit with --accept-loss"
+         If their folders are gone, give up any such commit with {}",
+        Token::of(config, census).to_accept_loss(config)
     );
     Error::new(ErrorKind::Failed, message)
 }
@@ -107,11 +110,13 @@ fn too_short(config: &Config, census: &Census<'_>) -> Error {
 /// The error for a commit that lacks `what`, if that may lie on hosts which the list leaves out. Those are not lost.
 pub fn refuse_short_list(config: &Config, reports: &[&Report], what: &str) -> Option<Error> {
     let is_in_doubt = |census: &Census<'_>| census.has_unlisted(config) && !Mutation::LoseUnlisted.is_active();
-    let census = Census::take(config, reports).filter(|census| is_in_doubt(census) && !config.accept_loss)?;
+    let census =
+        Census::take(config, reports).filter(|census| is_in_doubt(census) && !word::accepts_loss(config, reports))?;
     let (then, now) = (census.record.machines, config.machines());
     let message = format!(
         "the last commit cannot be recovered on this list: {what}. The job ran on {then} machines, and those that are not \
-         among these {now} may hold the rest. List them too. If their folders are gone, say so with --accept-loss"
+         among these {now} may hold the rest. List them too. If their folders are gone, say so with {}",
+        Token::of(config, &census).to_accept_loss(config)
     );
     Some(Error::new(ErrorKind::Failed, message))
 }
@@ -129,7 +134,8 @@ fn tried_backup(config: &Config, census: &Census<'_>, what: &str) -> Option<Erro
     let (them, round) = (if fenced.len() == 1 { "it" } else { "them" }, commit.round);
     let message = format!(
         "the last commit is in doubt: {what}. If {suspects}, move {them} away: the others have round {round} too. \
-         If not, restore the missing folders, or give up any later commit with --accept-loss"
+         If not, restore the missing folders, or give up any later commit with {}",
+        Token::of(config, census).to_accept_loss(config)
     );
     Some(Error::new(ErrorKind::Failed, message))
 }
@@ -178,6 +184,9 @@ fn name_blank(config: &Config, census: &Census<'_>) -> Option<String> {
 
 /// Why machines that would be a majority are none, and how to go on.
 pub fn why_wait(config: &Config, reports: &[&Report]) -> Option<String> {
+    if let Some(why) = reports.iter().find_map(|report| lone_host::why_wait(config, &report.standing)) {
+        return Some(why);
+    }
     let census = Census::take(config, reports).filter(|census| !census.is_quorum())?;
     let is_trust_enough = census.is_quorum_on_trust() && can_take_over(config, &census);
     let doubts = [name_outdated(config, &census), name_copies(config, &census), name_unread(config, reports)];
@@ -201,7 +210,13 @@ pub fn why_wait(config: &Config, reports: &[&Report]) -> Option<String> {
              launch with empty ones and --accept-loss, which goes on from the newest commit that is whole"
         ));
     }
-    let flag = if is_trust_enough { ", or give --take-over if no folder here is older than it was" } else { "" };
+    let way = if census.has_most_votes() {
+        "give --take-over".into()
+    } else {
+        Token::of(config, &census).to_take_over(config)
+    };
+    let flag =
+        if is_trust_enough { format!(", or {way} if no folder here is older than it was") } else { String::new() };
     Some(format!(
         "{why}, so the machines away may hold a newer commit. Start them, or spares with empty folders in their place{flag}"
     ))
@@ -306,9 +321,21 @@ fn name_lost_folders(config: &Config, census: &Census<'_>) -> Option<String> {
 
 /// The error for a commit that is gone for good.
 pub fn loss(what: &str) -> Error {
-    let advice = "Restore the folders, or allow the job to go further back with --accept-loss. That gives up all results \
-                  and grown steps since the newest state that is whole, which may be the start";
-    Error::new(ErrorKind::Failed, format!("the last commit cannot be recovered: {what}. {advice}"))
+    advise_on_loss(what, "--accept-loss")
+}
+
+/// The same, with the token that gives up this very commit.
+pub fn loss_of(config: &Config, reports: &[&Report], what: &str) -> Error {
+    let advise = |census| advise_on_loss(what, &Token::of(config, &census).to_accept_loss(config));
+    Census::take(config, reports).map_or_else(|| loss(what), advise)
+}
+
+fn advise_on_loss(what: &str, option: &str) -> Error {
+    let message = format!(
+        "the last commit cannot be recovered: {what}. Restore the folders, or allow the job to go further back with \
+         {option}. That gives up all results and grown steps since the newest state that is whole, which may be the start"
+    );
+    Error::new(ErrorKind::Failed, message)
 }
 
 /// Refuses a launch that does not continue the job of these folders. The fingerprint is known once ranks have joined.

@@ -91,6 +91,7 @@ fn launch(Adoption { settings, identity, hosts, machine_of, .. }: &Adoption) -> 
     )?;
     // A job on one host stays on loopback.
     let interfaces = settings.interface.iter().filter(|_| hosts.len() > 1 && settings.machines.is_none());
+    let token = std::env::var(hashferry_control::env::TAKE_OVER).ok().filter(|token| !token.is_empty());
     Ok(Launch {
         interfaces: interfaces.flat_map(|list| list.split(',')).map(|name| name.trim().to_owned()).collect(),
         dir: settings.dir.clone(),
@@ -107,6 +108,8 @@ fn launch(Adoption { settings, identity, hosts, machine_of, .. }: &Adoption) -> 
         shared_storage: settings.shared_storage,
         tcp_only: settings.tcp_only,
         accept_loss: settings.accept_loss,
+        take_over: token.is_some(),
+        token,
         resize: settings.resize,
         inputs: Some(inputs.into()),
         accept_changes: settings.accept_changes,

@@ -92,6 +92,7 @@ fn apply(
     let patience = if stored.is_some() { timeout.min(REFUSAL_PATIENCE) } else { timeout };
     let ((sender, answers), began, pause) = (channel(), Instant::now(), site.config().beat() / 2);
     let (mut failed, mut last_answer, mut hindrance, mut open_calls) = (FailedCalls::default(), None, None, 0);
+    let mut no_job = None;
     for contact in contacts.iter().cycle() {
         if open_calls < MAX_CLIENT_CALLS {
             let (endpoint, contact, application, sender) =
@@ -109,6 +110,7 @@ fn apply(
                     return Ok((Arc::unwrap_or_clone(list), last_answer.is_some()));
                 }
                 Ok(Decision::Placed(_)) => {}
+                Ok(Decision::NoJob(why)) => no_job = Some(why),
                 Ok(Decision::Refused(why)) => {
                     return Err(Error::new(ErrorKind::Usage, format!("{name} cannot join: {why}")));
                 }
@@ -133,6 +135,7 @@ fn apply(
         }
     }
     let calls = if failed.count > 0 { format!(". It was called {failed}") } else { String::new() };
+    let calls = no_job.map_or(calls, |why| format!(". One host says: {why}"));
     let why = format!(
         "--join needs the --hosts, --port and secret of a running job, and none has answered for {timeout:?}{calls}"
     );

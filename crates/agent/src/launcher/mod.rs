@@ -6,6 +6,7 @@ mod barrier;
 mod bookmark;
 mod child;
 mod default_folder;
+mod founding;
 mod hosts;
 mod inbox;
 mod joining;
@@ -21,6 +22,7 @@ use std::sync::mpsc::Receiver;
 pub use agent_process::serve_child;
 pub use barrier::Barrier;
 pub use default_folder::DefaultFolder;
+pub use founding::init;
 use hashferry_control::MAX_PROCESSES;
 pub use joining::settle_hosts;
 pub use last_resort::exit_on_early_signals;
@@ -69,6 +71,7 @@ pub fn run(
     let watch = DiskWatch::over(dir, site.launch.timeout);
     let is_resuming = dir.map(|dir| folder::check_job(dir, site.launch.identity)).transpose();
     let is_resuming = is_resuming.map_err(|error| folder_error(&error))?;
+    site.may_have_grown = dir.is_some_and(|dir| founding::may_have_grown(&site.launch, dir));
     drop(watch);
     let listeners = match site.launch.placement.clone() {
         Placement::OneMachine if site.launch.entrance.is_none() && site.launch.inquirer.is_none() => {

@@ -4,7 +4,7 @@ use std::io;
 use std::sync::mpsc::Receiver;
 
 use super::supervisor::Supervisor;
-use super::{Barrier, DefaultFolder, last_resort};
+use super::{Barrier, DefaultFolder, founding, last_resort};
 use crate::agent::Listeners;
 use crate::folder::folder_error;
 use crate::site::Site;
@@ -51,7 +51,12 @@ pub fn run_site(
     // A solver may have read anything, so all that it has committed bars a new start.
     let (key, timeout) = (site.launch.barred_by.filter(|_| site.launch.inputs.is_some()), site.launch.timeout);
     let (to_bar, mut barrier) = (unnamed.clone().zip(key), None);
+    let mut unfounded = dir.clone().filter(|_| temporary.is_none() && is_ours_alone);
     let mut events = |event: Event| {
+        if let Some(dir) = unfounded.take_if(|_| matches!(event, Event::Started { .. })) {
+            let _watch = DiskWatch::over(Some(&dir), timeout);
+            founding::use_up(&dir);
+        }
         if let (Event::Committed { .. }, Some((dir, key)), None) = (&event, &to_bar, &barrier) {
             let _watch = DiskWatch::over(Some(dir), timeout);
             // If the disk is full for a moment, the next commit tries again.

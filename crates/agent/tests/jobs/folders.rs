@@ -58,19 +58,17 @@ fn another_job_fingerprint_or_p_leaves_the_files_untouched() {
 
 fn a_wiped_machine_catches_up_from_its_buddy() {
     let mut job = extended(4, 2);
-    job.launch.take_over = true;
     for (machine, round) in [(0, 20), (1, 30)] {
         fs::remove_dir_all(job.dir().join(format!("machine-{machine}"))).unwrap();
-        assert_eq!(job.run().unwrap().resumed_from_round, round);
+        assert_eq!(job.run_on_half().resumed_from_round, round);
     }
 }
 
 fn a_folder_that_vanishes_in_mid_run_is_refilled_or_else_missed() {
     for rank in [0, 3] {
-        let mut job = extended(4, 2);
-        job.launch.take_over = true;
-        let outcome = job.once(rank, 25, Trick::LoseFolder).run().unwrap();
+        let outcome = extended(4, 3).once(rank, 25, Trick::LoseFolder).run().unwrap();
         assert!(outcome.restarts == 1 && outcome.resumed_from_round >= 20, "{outcome:?}");
+        assert!(extended(4, 2).once(rank, 25, Trick::LoseFolder).run_on_half().resumed_from_round >= 20);
     }
     extended(2, 0).once(0, 25, Trick::LoseFolder).fails(ErrorKind::Failed, &["machine-0 has lost the commits"]);
 }
@@ -169,8 +167,7 @@ fn a_large_state_streams_through_a_small_agent() {
     (job.script.rounds, job.script.value_bytes) = (2, 12 << 20);
     job.run().unwrap();
     fs::remove_dir_all(job.dir().join("machine-1")).unwrap();
-    job.launch.take_over = true;
-    let outcome = job.run().unwrap();
+    let outcome = job.run_on_half();
     assert!(outcome.resumed_from_round == 2 && outcome.agent_peak_rss_bytes < AGENT_CEILING_BYTES, "{outcome:?}");
 }
 

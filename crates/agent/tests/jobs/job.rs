@@ -68,6 +68,14 @@ impl Job {
         assert!(error.kind == kind && words.iter().all(|word| error.message.contains(word)), "{error:?}");
     }
 
+    /// Runs a job that is refused with half of its folders, and then again with the token.
+    pub fn run_on_half(&mut self) -> Outcome {
+        let refusal = self.run().unwrap_err().message;
+        let token = refusal.split_once("--take-over=").expect(&refusal).1.split(' ').next();
+        (self.launch.take_over, self.launch.token) = (true, token.map(Into::into));
+        self.run().unwrap()
+    }
+
     pub fn culprits(&self) -> Vec<&Culprit> {
         self.events
             .iter()

@@ -99,8 +99,10 @@ fn second_copies_survive_the_loss_of_either_disk() {
         fail(&mut turn.launch("dir=state machines=2 victim=1 at=25 signal=9"));
         fs::remove_dir_all(turn.folder.path().join("state").join(lost)).unwrap();
         let (_, log) = fail(&mut turn.launch("dir=state machines=2"));
-        assert!(log.contains("only half") && log.contains("the setting accept_loss"), "{log}");
-        assert_eq!(turn.finish("dir=state machines=2 accept_loss=1"), 20);
+        assert!(log.contains("only half"), "{log}");
+        let token = log.split_once("set HASHFERRY_TAKE_OVER=").expect(&log).1.split(' ').next().unwrap();
+        let result = json(&succeed(turn.launch("dir=state machines=2").env("HASHFERRY_TAKE_OVER", token)));
+        assert_eq!((&result["trail"], result["first_step"].as_u64()), (&*TRAIL, Some(20)));
     }
 }
 

@@ -32,6 +32,9 @@ impl Served {
         let (scratch, port) = (Scratch::new(), Port::claim());
         scratch.vary("ising-ring.json", "job.json", changes);
         scratch.write("secret", SECRET);
+        if options.contains("--hosts") {
+            scratch.run("init --dir state").expect(0, &[]);
+        }
         Self { job: Self::launch(&scratch, &port, options), scratch, port }
     }
 

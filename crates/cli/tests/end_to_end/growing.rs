@@ -147,8 +147,7 @@ fn a_resize_that_does_not_fit_leaves_the_old_commit_as_it_was() {
 fn a_resized_job_goes_on_from_what_it_saved_before_it_was_known_to_fit() {
     let scratch = Scratch::new();
     scratch.write("job.json", scratch.run("example ising-200k").stdout);
-    let solve =
-        |options: &str| format!("solve job.json --dir state --machines 2 --take-over --commit-every 2 {options}");
+    let solve = |options: &str| format!("solve job.json --dir state --machines 2 --commit-every 2 {options}");
     let stop_after = |options: &str, round: u64| {
         let mut run = scratch.start_on_leash(&solve(options));
         run.hold_after_commit(round);
@@ -162,7 +161,8 @@ fn a_resized_job_goes_on_from_what_it_saved_before_it_was_known_to_fit() {
     for processes in [6, 3] {
         let (mut saved, resize) = (0, format!("-n {processes} --resize"));
         for launch in 0..3 {
-            let (round, log) = stop_after(&resize, saved + 4);
+            let word = if launch == 2 { scratch.vouch_for_half(&solve(&resize)) } else { String::new() };
+            let (round, log) = stop_after(&format!("{resize} {word}"), saved + 4);
             assert!(resumed_from(&log).unwrap_or(0) >= saved && (launch > 0 || log.contains("from 7 to")), "{log}");
             saved = round;
             // The second copy has both commits.

@@ -339,7 +339,7 @@ fn copies_move_apart_at_the_upgrade_even_if_a_machine_is_lost_then() {
             // A finished job makes no commit that would free the old copies.
             assert!(!name.ends_with("finished") || 10 * data_bytes() < 11 * old_bytes, "{}", data_bytes());
             (2..4).for_each(destroy);
-            let word = if machines == 4 { "--take-over" } else { "" };
+            let word = if machines == 4 { scratch.vouch_for_half(&solve(name, stored)) } else { String::new() };
             assert_keeps_evaluations(&scratch.json(&format!("{} {word}", solve(name, stored))), stored);
         }
     }

@@ -9,7 +9,8 @@ use super::attempt::{Works, reports};
 use super::{Attempt, Turn, stake, survey};
 use crate::membership::Membership;
 use crate::message::{Directive, Phase};
-use crate::{Error, ErrorKind, Rebuild, recovery};
+use crate::recovery::{self, word};
+use crate::{Error, ErrorKind, Rebuild};
 
 /// Why the members lack some ranks of a commit.
 pub enum Lack {
@@ -44,8 +45,10 @@ impl Attempt {
         works: &Works<'_>,
         directive: &mut Directive,
     ) -> Result<Phase, Turn> {
-        let config = &*self.config;
-        let unlisted = recovery::refuse_short_list(config, &reports(works), &why);
+        let (config, reports) = (&*self.config, reports(works));
+        let is_spent = matches!(lack, Lack::Accepted(_)) && !word::accepts_loss(config, &reports);
+        let lack = if is_spent { Lack::Gone } else { lack };
+        let unlisted = recovery::refuse_short_list(config, &reports, &why);
         // The user may still go back to the P of the commit.
         let can_rebuild = commit.processes == config.processes && config.can_rebuild(directive) && unlisted.is_none();
         // A new build keeps the recap, which an older commit may lack.
@@ -58,7 +61,9 @@ impl Attempt {
             Lack::Away => Err(Turn::TooFew(why)),
             Lack::Gone => {
                 let note = config.note_on_rebuilding(commit.processes, directive);
-                Err(Turn::End(Err(unlisted.unwrap_or_else(|| recovery::loss(&format!("{why}{note}"))))))
+                Err(Turn::End(Err(
+                    unlisted.unwrap_or_else(|| recovery::loss_of(config, &reports, &format!("{why}{note}")))
+                )))
             }
             Lack::Accepted(older) => {
                 self.loss.get_or_insert(why);

@@ -8,6 +8,7 @@ use crate::bounds::{LONGEST_HOST_NAME, MOST_APPLICATIONS};
 use crate::host_list::{Application, Decision, HostList, Role};
 use crate::message::{Gossip, Phase};
 use crate::mutation::Mutation;
+use crate::recovery::lone_host;
 use crate::{Action, Config, Error, ErrorKind, Event, Pace};
 
 impl Node {
@@ -25,6 +26,9 @@ impl Node {
     pub fn apply(&mut self, application: Application, now: Duration) -> Decision {
         if self.list.place_of(&application.name).is_some() {
             return Decision::Placed(self.list.clone());
+        }
+        if let Some(why) = lone_host::why_wait(&self.config.on((*self.list).clone()), self.standing()) {
+            return Decision::NoJob(why);
         }
         let refusal = match &application.role {
             _ if self.config.pace == Pace::Never => Some("the job commits nothing, so its ranks cannot move".into()),

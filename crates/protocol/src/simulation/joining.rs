@@ -148,13 +148,14 @@ impl World {
             };
             let contacts = Vec::from_iter((0..self.agents.len() as u16).filter(answers));
             let (now, application) = (self.now, Application { name: name_of(host), role: role.clone() });
-            let decision = match self.rng.choice(contacts) {
-                Some(contact) => self.agent(contact).expect("it answers").node.apply(application, now),
-                None => self.joining.stored.get(&host).cloned().map_or(Decision::Pending(None), Decision::Placed),
+            let contact = self.rng.choice(contacts);
+            let decision = match contact.map(|it| self.agent(it).expect("it answers").node.apply(application, now)) {
+                Some(decision) if !matches!(decision, Decision::NoJob(_)) => decision,
+                _ => self.joining.stored.get(&host).cloned().map_or(Decision::Pending(None), Decision::Placed),
             };
             self.joining.applicants.remove(&host);
             match decision {
-                Decision::Refused(why) => self.joining.refusals.push(why),
+                Decision::Refused(why) | Decision::NoJob(why) => self.joining.refusals.push(why),
                 Decision::Pending(why) => {
                     self.joining.joiners.insert(host);
                     self.joining.applicants.insert(host, (role, why));

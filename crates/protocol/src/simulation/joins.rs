@@ -1,5 +1,7 @@
 //! Hosts that join a running job: as more room, as spares, and in the places of lost ones.
 
+mod first_host;
+
 use std::sync::Arc;
 use std::time::Duration;
 

@@ -1,5 +1,7 @@
 //! Which folders may vote: spares, hosts that return, other runs, shrunk jobs and disks that go back.
 
+mod tokens;
+
 use std::path::Path;
 use std::sync::Arc;
 

@@ -49,6 +49,8 @@ pub fn config(machines: u16, processes: u32, pace: Pace) -> Config {
         shared_storage: false,
         accept_loss: false,
         take_over: false,
+        token: Some(crate::recovery::word::TOKEN_AS_ASKED.into()),
+        may_have_grown: false,
         resize: false,
         rebuild: Rebuild::Never,
         arrangement: Arrangement::default(),

@@ -143,7 +143,7 @@ fn no_commit_rests_on_a_file_that_was_cut_short() {
     scratch.write("end", "");
     run.finish().expect(0, &[]);
     fs::remove_dir_all(scratch.path("state/machine-1")).unwrap();
-    scratch.run(&command.replacen("run", "run --take-over", 1)).expect(0, &[]);
+    scratch.run(&command.replacen("run", &format!("run {}", scratch.vouch_for_half(&command)), 1)).expect(0, &[]);
 }
 
 fn cut_short(scratch: &Scratch, start: &str) {

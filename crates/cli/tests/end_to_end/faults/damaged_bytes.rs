@@ -110,8 +110,11 @@ fn a_second_copy_and_then_a_fetched_rank() {
     let Some(proxy) = Proxy::enter("damaged_bytes::a_second_copy_and_then_a_fetched_rank") else { return };
     let scratch = Scratch::new();
     for (link, place) in [(Link::Copies, Place::Length), (Link::Fetch, Place::Body)] {
+        // The second turn finds one folder of two.
+        let refusals = || start(&scratch, TIMEOUT).map(|host| host.finish().asked_option());
+        let [word, _] = if scratch.path("disk-0").exists() { refusals() } else { Default::default() };
         proxy.flip(link, place, DATA_BYTES, 1);
-        let mut hosts = start(&scratch, &format!("{TIMEOUT} --take-over"));
+        let mut hosts = start(&scratch, &format!("{TIMEOUT} {word}"));
         assert_right_answer(&mut hosts);
         wait_for_reports(&mut hosts, 1);
         assert_right_answer(&mut hosts);

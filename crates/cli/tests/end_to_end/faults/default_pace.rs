@@ -132,13 +132,17 @@ fn hosts<'a>(
 #[test]
 fn a_host_is_lost_with_its_disk_and_a_spare_comes() {
     let (scratch, port) = (Scratch::new(), Port::claim());
-    let boot = hosts(&scratch, &port, 2, "--take-over");
+    let boot = hosts(&scratch, &port, 2, "");
     let [leader, witness] = [0, 1].map(boot).map(under_way);
     let reported = Log(&kill_everything(leader)).committed_round();
     fs::remove_dir_all(scratch.path("disk-0")).unwrap();
-    let spare = under_way(boot(0));
-    let log = assert_resumed(&scratch, "", witness);
-    Log(&log).assert_blames_only("rank 0 on 127.0.1.1 is dead");
+    // One folder of two is half of them.
+    let [_, refused] = [boot(0), witness].map(|host| host.finish().expect(1, &["only half"]));
+    let earlier_log = refused.stderr.clone();
+    Log(&earlier_log).assert_blames_only("rank 0 on 127.0.1.1 is dead");
+    let word = refused.asked_option();
+    let [spare, witness] = [0, 1].map(hosts(&scratch, &port, 2, &word)).map(under_way);
+    let log = assert_resumed(&scratch, &earlier_log, witness);
     assert!(Log(&log).starts().last() >= Some(reported), "round {reported} was lost:\n{log}");
     spare.finish().expect(0, &[]);
 }
@@ -224,8 +228,15 @@ fn files_are_torn_or_flipped() {
             copy_folder(&scratch, "whole", "state");
             damage(&scratch, "state/machine-0", file, change);
             // A folder with no ledger has no vote, and one of two is half of them.
-            let word = if file == "ledger" { "--take-over" } else { "" };
-            assert_resumed(&scratch, &log, scratch.start(&job(&format!("--machines 2 --dir state {word}"))));
+            let mut run = scratch.start(&command);
+            let is_refused = |run: &Running| run.stderr().contains("only half");
+            run.wait_for("a start or a refusal", |run| {
+                (is_refused(run) || run.stderr().contains("resumed")).then_some(())
+            });
+            if file == "ledger" && is_refused(&run) {
+                run = scratch.start(&job(&format!("--machines 2 --dir state {}", run.finish().asked_option())));
+            }
+            assert_resumed(&scratch, &log, run);
         }
     }
 }

@@ -192,9 +192,11 @@ fn resume_spoilt(machines: u16, check: impl Fn(Finished, u64, &str)) {
             copy_folder(&scratch, "whole", "state");
             damage(&scratch, "state/machine-0", file, change);
             // A folder with no ledger has no vote, and one of two is half of them.
-            let word = if file == "ledger" { "--take-over" } else { "" };
-            let finished =
-                scratch.run(&format!("solve load.json -n 8 --json --machines {machines} --dir state {word}"));
+            let solve = format!("solve load.json -n 8 --json --machines {machines} --dir state");
+            let mut finished = scratch.run(&solve);
+            if file == "ledger" && finished.stderr.contains("only half") {
+                finished = scratch.run(&format!("{solve} {}", finished.asked_option()));
+            }
             check(finished, Log(&log).committed_round(), file);
         }
     }

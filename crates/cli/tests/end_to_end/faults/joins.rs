@@ -26,6 +26,7 @@ fn with_small_hosts(test: impl FnOnce(&Scratch, &dyn Fn(&str) -> Running)) {
 fn a_build_that_outgrows_its_hosts_waits_for_more_and_keeps_its_bits() {
     with_small_hosts(|scratch, start| {
         let wait = "--wait-for-hosts 10min --commit-every 4";
+        scratch.run("init --dir disk-1").expect(0, &[]);
         let mut hosts = vec![start(&format!("--hosts 127.0.0.1 {wait} --dir disk-1"))];
         let join = |host| start(&format!("--hosts 127.0.0.1 --join=127.0.0.{host} {wait} --dir disk-{host}"));
         hosts[0].wait_for_log("waits 600s for more hosts to --join");
@@ -119,6 +120,40 @@ fn an_idle_job_that_has_grown_outlasts_most_of_its_first_hosts_and_resumes_by_it
     let mut hosts = Vec::from_iter((1..=5).map(start));
     hosts[2].wait_for_log("the job goes on with its present 5");
     assert_eq!(ask(&mut client, POINT), answer);
+}
+
+#[test]
+fn the_first_host_of_a_job_that_began_alone_waits_for_the_others_if_it_has_lost_its_folder() {
+    let (scratch, port) = (Scratch::new(), Port::claim());
+    scratch.write("secret", "a secret of the tests");
+    let call = format!("--hosts 127.0.1.1 --port {port} --secret-file secret");
+    let start = |host: usize| {
+        let place = if host == 1 { String::new() } else { format!("--join=127.0.1.{host}") };
+        scratch.start(&format!(
+            "solve ising-ring.json -n 6 --serve {call} {TIMEOUT} --max-restarts 100 {place} --dir {host}"
+        ))
+    };
+    let connect = || scratch.start(&format!("ask ising-ring.json {call} --timeout 3min"));
+    scratch.run("init --dir 1").expect(0, &[]);
+    let (mut hosts, mut client) = (vec![start(1)], connect());
+    client.next_json();
+    for host in [2, 3] {
+        hosts.push(start(host));
+        wait_for_attempt(hosts.last_mut().unwrap(), 1);
+    }
+    ask(&mut client, r#"{"build": [0.7, 0.6]}"#);
+    let answer = ask(&mut client, POINT);
+    drop(client);
+    hosts.into_iter().for_each(|host| drop(kill_everything(host)));
+    scratch.run("init --dir 1").expect(2, &["holds a job already"]);
+    fs::remove_dir_all(scratch.path("1/machine-0")).unwrap();
+
+    let (mut first, mut client) = (start(1), connect());
+    first.wait_for_log("hashferry init --dir 1");
+    let _others = [2, 3].map(start);
+    client.next_json();
+    assert_eq!(ask(&mut client, POINT), answer);
+    first.rank(0);
 }
 
 #[test]

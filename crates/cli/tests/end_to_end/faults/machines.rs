@@ -91,14 +91,20 @@ impl Cluster {
 }
 
 fn is_replaced_by_a_spare(machine: usize, machines: usize) {
-    // One folder of two is half of them.
-    let options = if machines == 2 { "--take-over" } else { "" };
-    let mut cluster = Cluster::start(machines, options);
+    let mut cluster = Cluster::start(machines, "");
     cluster.destroy(machine);
     cluster.witness().wait_for_log("restart 1");
     cluster.boot(machine, "");
     let culprit = format!("rank {} on 127.0.1.{} is dead", machine * 8 / machines, machine + 1);
-    Log(&cluster.assert_unharmed()).assert_blames_only(&culprit);
+    // One folder of two is half of them.
+    let mut log = String::new();
+    if machines == 2 {
+        let refused = cluster.finish().pop().unwrap();
+        log.clone_from(&refused.stderr);
+        let word = refused.asked_option();
+        (0..2).for_each(|machine| cluster.boot(machine, &word));
+    }
+    Log(&(log + &cluster.assert_unharmed())).assert_blames_only(&culprit);
 }
 
 #[test]
@@ -287,18 +293,21 @@ fn a_host_with_the_list_in_another_order_is_refused_and_nobody_is_called_dead() 
 
 #[test]
 fn the_loss_of_both_copies_is_told_and_going_back_takes_a_flag() {
-    let (scratch, options) = (scratch(), "--machines 4 --dir state --take-over");
+    let (scratch, options) = (scratch(), "--machines 4 --dir state");
     kill_everything(start_load(&scratch, options));
     for machine in [1, 3] {
         fs::remove_dir_all(scratch.path(&format!("state/machine-{machine}"))).unwrap();
     }
     let places = "state/machine-1 on machine-1 and state/machine-3 on machine-3";
+    let word = scratch.vouch_for_half(&format!("{LOAD} {options}"));
     // A refusal must not make the next launch forget.
-    for _ in 0..2 {
+    let [_, word] = [(); 2].map(|()| {
         let told = ["cannot be recovered", "rank 2 and 3 more", places, "--accept-loss"];
-        assert_eq!(scratch.run(&format!("{LOAD} {options}")).expect(1, &told).stdout, "");
-    }
-    let finished = scratch.run(&format!("{LOAD} {options} --accept-loss")).expect(0, &["going back to round 0"]);
+        let refused = scratch.run(&format!("{LOAD} {options} {word}")).expect(1, &told);
+        assert_eq!(refused.stdout, "");
+        refused.asked_option()
+    });
+    let finished = scratch.run(&format!("{LOAD} {options} {word}")).expect(0, &["going back to round 0"]);
     assert_unharmed(finished);
 }
 

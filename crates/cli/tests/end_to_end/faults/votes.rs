@@ -23,6 +23,13 @@ impl Cluster {
         self.kill_all()
     }
 
+    /// Both hosts must refuse to go on from one folder. Returns the option that they ask for.
+    fn refuse_half(&mut self, options: &str) -> String {
+        (0..2).for_each(|machine| self.boot(machine, options));
+        let words = self.finish().into_iter().map(|finished| finished.expect(1, &["only half"]).asked_option());
+        words.reduce(|one, other| if one == other { one } else { panic!("{one} and {other}") }).unwrap()
+    }
+
     /// A rename leaves the times of the files as they are.
     fn rename(&self, from: &str, to: &str) {
         fs::rename(self.scratch.path(from), self.scratch.path(to)).unwrap();
@@ -65,7 +72,8 @@ fn a_folder_of_another_run_is_refused_and_both_stay_whole() {
     }
     assert!(before == [0, 1].map(|machine| cluster.ledger(machine)));
     cluster.rename("disk-1", "other");
-    (0..2).for_each(|machine| cluster.boot(machine, "--take-over"));
+    let word = cluster.refuse_half("");
+    (0..2).for_each(|machine| cluster.boot(machine, &word));
     cluster.finish().into_iter().for_each(|finished| assert_resumed(finished, reported));
 }
 
@@ -85,22 +93,21 @@ fn a_running_job_turns_away_a_host_with_an_old_dir() {
 #[test]
 fn half_of_the_hosts_go_on_beside_empty_ones_only_on_the_users_word() {
     let mut cluster = Cluster::start(2, "");
-    let assert_is_refused = |cluster: &mut Cluster| {
-        (0..2).for_each(|machine| cluster.boot(machine, ""));
-        cluster.finish().into_iter().for_each(|finished| _ = finished.expect(1, &["only half", "--take-over"]));
-    };
     cluster.kill_all();
     cluster.rename("disk-1", "second");
-    assert_is_refused(&mut cluster);
-    let reported = cluster.commit_on(&[0, 1], "--take-over");
+    let word = cluster.refuse_half("");
+    let reported = cluster.commit_on(&[0, 1], &word);
     // The second half lacks that commit.
     cluster.rename("disk-0", "first");
     cluster.rename("disk-1", "spare");
     cluster.rename("second", "disk-1");
-    assert_is_refused(&mut cluster);
+    for left_in_a_script in ["", "--take-over", "--accept-loss", &word] {
+        cluster.refuse_half(left_in_a_script);
+    }
     cluster.rename("disk-0", "empty");
     cluster.rename("first", "disk-0");
-    (0..2).for_each(|machine| cluster.boot(machine, "--take-over"));
+    let word = cluster.refuse_half(&word);
+    (0..2).for_each(|machine| cluster.boot(machine, &word));
     cluster.finish().into_iter().for_each(|finished| assert_resumed(finished, reported));
 }
 

@@ -77,10 +77,9 @@ fn a_host_with_no_folder_of_its_new_number_takes_its_own_among_leftovers() {
     let (_, reported) = commit(job.start_hosts(&[1, 2], own_disk));
     // Under other names they cannot tell which is theirs, and the first host has only the old commit.
     job.shell("cp -a disk-1 disk-7; cp -a disk-2 disk-8");
-    for host in job.start_hosts(&[9, 6, 7, 8], own_disk) {
-        host.finish().expect(1, &["only half"]);
-    }
-    for options in ["--take-over", "--accept-loss"] {
+    let refusals = job.start_hosts(&[9, 6, 7, 8], own_disk).into_iter().map(|it| it.finish().expect(1, &["only half"]));
+    let word = Vec::from_iter(refusals).remove(0).asked_option();
+    for options in [word.replace("--take-over", "--accept-loss"), word] {
         for host in job.start_hosts(&[9, 6, 7, 8], |host| format!("{} {options}", own_disk(host))) {
             host.finish().expect(2, &["holds a later commit"]);
         }

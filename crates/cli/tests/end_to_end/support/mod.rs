@@ -116,6 +116,12 @@ impl Scratch {
         self.start(arguments).finish()
     }
 
+    /// The option that lets a launch go on, if only half of its folders have a vote.
+    #[track_caller]
+    pub fn vouch_for_half(&self, arguments: &str) -> String {
+        self.run(arguments).expect(1, &["only half"]).asked_option()
+    }
+
     /// Adds `--json`, and insists on success.
     pub fn json(&self, arguments: &str) -> Value {
         self.run(&format!("{arguments} --json")).json()

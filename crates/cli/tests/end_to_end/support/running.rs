@@ -238,6 +238,14 @@ impl Finished {
         self
     }
 
+    /// Insists on a refusal, and returns the option and the token that it asks for.
+    #[track_caller]
+    pub fn asked_option(self) -> String {
+        let log = self.expect(1, &[]).stderr;
+        let is_asked = |word: &&str| word.starts_with("--take-over=") || word.starts_with("--accept-loss=");
+        log.split_whitespace().find(is_asked).expect(&log).trim_end_matches('.').into()
+    }
+
     /// Insists on success, and on standard output being one JSON value.
     #[track_caller]
     pub fn json(self) -> Value {

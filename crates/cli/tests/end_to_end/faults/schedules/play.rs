@@ -18,6 +18,8 @@ struct Stage<'a> {
     scratch: &'a Scratch,
     network: Option<Namespace<'a>>,
     command: String,
+    /// The option that the job has last asked for, since one wiped folder of two is half of them.
+    word: String,
     /// `None` only between two launches.
     run: Option<Running>,
     earlier_logs: String,
@@ -35,14 +37,12 @@ pub fn play(schedule: &Schedule) -> Tally {
     let solve = format!("solve job.json -n {processes} --json");
     let undisturbed = scratch.run(&format!("{solve} --no-commit")).json();
     let pace = commit_every.map_or(String::new(), |rounds| format!("--commit-every {rounds}"));
-    // One wiped folder of two is half of them.
-    let has_wipe = steps.iter().any(|step| matches!(step.fault, Fault::Wipe(_)));
-    let word = if *machines == 2 && has_wipe { "--take-over" } else { "" };
-    let options = format!("--machines {machines} --dir state --timeout {TIMEOUT:?} --max-restarts 100 {pace} {word}");
+    let options = format!("--machines {machines} --dir state --timeout {TIMEOUT:?} --max-restarts 100 {pace}");
     let mut stage = Stage {
         network: Namespace::new(&scratch),
         scratch: &scratch,
         command: format!("{solve} {options}"),
+        word: String::new(),
         run: None,
         earlier_logs: String::new(),
         rounds: undisturbed["rounds"].as_u64().unwrap(),
@@ -61,6 +61,7 @@ pub fn play(schedule: &Schedule) -> Tally {
         (stage.earlier_logs, stage.share_done, stage.wiped) = (String::new(), 0.0, None);
         stage.launch();
         let landed: Vec<_> = steps.iter().filter(|step| stage.take(step, haste)).collect();
+        eventually("the job's end", || stage.has_ended().then_some(()));
         let finished = stage.run.take().unwrap().finish();
         let text = stage.earlier_logs.clone() + &finished.stderr;
         let log = Log(&text);
@@ -89,8 +90,28 @@ pub fn play(schedule: &Schedule) -> Tally {
 
 impl Stage<'_> {
     fn launch(&mut self) {
-        let inside = self.network.as_ref().map(|network| network.start(&self.command));
-        self.run = Some(inside.unwrap_or_else(|| self.scratch.start(&self.command)));
+        let command = format!("{} {}", self.command, self.word);
+        let inside = self.network.as_ref().map(|network| network.start(&command));
+        self.run = Some(inside.unwrap_or_else(|| self.scratch.start(&command)));
+    }
+
+    fn asks_for_word(&self, log: &str) -> bool {
+        self.wiped.is_some() && self.command.contains("--machines 2 ") && log.contains("only half")
+    }
+
+    /// As a user would, it launches a job again that has asked for its word.
+    fn has_ended(&mut self) -> bool {
+        if !self.run().has_ended() {
+            return false;
+        }
+        let log = self.run().stderr();
+        if !self.asks_for_word(&log) {
+            return true;
+        }
+        self.earlier_logs += &log;
+        self.word = self.run.take().unwrap().finish().asked_option();
+        self.launch();
+        false
     }
 
     fn run(&mut self) -> &mut Running {
@@ -102,7 +123,7 @@ impl Stage<'_> {
     }
 
     fn is_over(&mut self) -> bool {
-        self.run().has_ended() || Log(&self.log()).committed_round() >= self.rounds
+        self.has_ended() || Log(&self.log()).committed_round() >= self.rounds
     }
 
     /// Returns `None` if the job is over first.
@@ -157,7 +178,8 @@ impl Stage<'_> {
                 self.run().launcher().signal(Signal::TERM);
                 let finished = self.run.take().unwrap().finish();
                 self.earlier_logs += &finished.stderr;
-                assert!(matches!(finished.status, Some(0 | 75)), "{}", self.earlier_logs);
+                let has_stopped = matches!(finished.status, Some(0 | 75));
+                assert!(has_stopped || self.asks_for_word(&finished.stderr), "{}", self.earlier_logs);
                 self.launch();
             }
             Fault::PauseRank(_, length) | Fault::PauseAgent(_, length) | Fault::PauseMachine(_, length) => {
