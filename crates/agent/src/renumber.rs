@@ -3,12 +3,13 @@
 //! Nothing in a folder names its machine, and recovery fetches whatever a machine lacks. So it is enough that each
 //! folder is counted once, which a rename ensures, and that no leftover is counted in place of a newer one.
 
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{fs, io};
 
-use hashferry_store::{Commit, Disk, Epoch, Folder, Job, Ledger, RealDisk, at, is_store_file};
+use hashferry_store::{Commit, Disk, Epoch, Folder, Job, LEDGER, Ledger, RealDisk, at, is_store_file};
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 
 use crate::lock::{self, LockedFile};
@@ -179,9 +180,21 @@ fn exchange_leftover(site: &Site, dir: &Path) -> io::Result<Option<String>> {
     let is_left_over = |other: &Ledger| {
         last.as_ref().is_none_or(|last| !site.hosts.contains(last)) || (folders.own.is_copy() && !other.is_copy())
     };
-    for &(machine, _) in
-        folders.newer.iter().filter(|(_, other)| is_left_over(other) && !folders.is_of_another_run(other))
-    {
+    // A backup that has been put here since the job last ran is meant, whichever number it has. If the job would go back
+    // to it, the newer folder beside it then ends the launch.
+    let ledger_time = |machine| {
+        let found = Folder::path_of(dir, machine).join(LEDGER).metadata().ok();
+        found.map(|found| (found.ctime(), found.ctime_nsec()))
+    };
+    let is_restored = |(machine, backup): (u16, &Ledger), (beside, original): (u16, &Ledger)| {
+        let is_later = ledger_time(machine) > ledger_time(beside);
+        backup.is_copy() && !original.is_copy() && is_later && !site.launch.accept_loss
+    };
+    let own_folder = (site.machine, &folders.own);
+    let newer =
+        folders.newer.iter().filter(|(it, other)| is_left_over(other) && !is_restored(own_folder, (*it, other)));
+    let restored = folders.older.iter().filter(|(it, other)| is_restored((*it, other), own_folder));
+    for &(machine, _) in newer.chain(restored).filter(|(_, other)| !folders.is_of_another_run(other)) {
         let stray = Folder::path_of(dir, machine);
         if site.hosts.get(usize::from(machine)) == Some(name) || last_host(&stray)?.as_ref() != Some(name) {
             continue;
@@ -249,7 +262,8 @@ impl NewerFolders {
         })?;
         let message = format!(
             "on {}, {} holds a later commit (round {}) than the folders that the hosts have taken by their numbers. List \
-             the hosts in their last order, or leave only one folder on each. This host's is {}",
+             the hosts in their last order, or leave only one folder on each: to go back to a backup, move the later \
+             ones away. This host's is {}",
             self.host,
             Folder::path_of(&self.dir, machine).display(),
             reported.round,

@@ -3,11 +3,15 @@
 //! A solver may have read anything, and a stream may send its old steps again or only new ones. So such a launch can
 //! neither resume nor start anew by itself. The stopped job's folder has a file that says which launches it bars.
 
+use std::ffi::OsStr;
 use std::fs::{self, File, TryLockError};
-use std::io;
+use std::io::{self, Write};
+use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
 use hashferry_store::at;
+
+use super::signpost;
 
 const PREFIX: &str = "bars-";
 
@@ -15,7 +19,8 @@ const PREFIX: &str = "bars-";
 #[derive(Debug)]
 pub struct Barrier {
     path: PathBuf,
-    _locked: File,
+    locked: File,
+    _signpost: Option<File>,
 }
 
 impl Barrier {
@@ -35,7 +40,20 @@ impl Barrier {
             let file = draft.persist(&path)?;
             File::open(dir)?.sync_all().map(|()| file)
         };
-        put().map_err(at(dir)).map(|file| Self { path, _locked: file })
+        put().map_err(at(dir)).map(|file| Self { path, locked: file, _signpost: None })
+    }
+
+    /// The same for launches on any host and under any `$TMPDIR`, if the working folder can be written to.
+    pub fn put_in_and_signpost(dir: &Path, key: &[u8; 32]) -> io::Result<Self> {
+        let mut barrier = Self::put_in(dir, key)?;
+        let Ok((path, file)) = signpost::put_up(dir, key) else { return Ok(barrier) };
+        barrier.locked.write_all(path.as_os_str().as_bytes()).map_err(at(dir))?;
+        Ok(Self { _signpost: Some(file), ..barrier })
+    }
+
+    /// Call it before a barrier's file is removed, which has the path of any signpost.
+    pub(super) fn take_down_signpost(barrier: &Path) {
+        signpost::take_down(OsStr::from_bytes(&fs::read(barrier).unwrap_or_default()).as_ref());
     }
 
     /// For a job that nobody would take to have only paused.

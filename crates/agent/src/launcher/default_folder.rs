@@ -10,6 +10,7 @@ use std::time::Duration;
 use hashferry_store::at;
 
 use super::bookmark::Bookmark;
+use super::signpost::{self, Signpost};
 use super::{Barrier, last_resort};
 use crate::folder::folder_error;
 use crate::{DiskWatch, Error, ErrorKind, Launch, default_parent_dir};
@@ -56,15 +57,23 @@ impl DefaultFolder {
     }
 
     pub(super) fn check_is_not_barred(launch: &Launch) -> Result<(), Error> {
-        let (parent, key) = (default_parent_dir(), launch.barred_by);
-        let Some(dir) = key.and_then(|key| own_folders(&parent).find(|dir| Barrier::stands_in(dir, &key))) else {
+        let Some(key) = launch.barred_by else { return Ok(()) };
+        let message = if let Some(dir) = own_folders(&default_parent_dir()).find(|dir| Barrier::stands_in(dir, &key)) {
+            format!(
+                "this job was stopped in {0}, with work that a new start would lack. To go on from there, give \
+                 --dir {0}. To start anew, remove that folder, or give another --dir",
+                dir.display()
+            )
+        } else if let Some(Signpost { path, host, dir }) = signpost::find(&key) {
+            format!(
+                "this job was stopped on {host} in {0}, with work that a new start would lack. To go on from there, give \
+                 --dir {0}. To start anew, remove {1}, or give another --dir",
+                dir.display(),
+                path.display()
+            )
+        } else {
             return Ok(());
         };
-        let message = format!(
-            "this job was stopped in {0}, with work that a new start would lack. To go on from there, give \
-             --dir {0}. To start anew, remove that folder, or give another --dir",
-            dir.display()
-        );
         Err(Error::new(ErrorKind::Usage, message))
     }
 
@@ -159,6 +168,7 @@ fn remove_marks(dir: &Path, is_mark: impl Fn(&[u8]) -> bool) -> io::Result<()> {
     for entry in fs::read_dir(dir)? {
         let entry = entry?;
         if is_mark(entry.file_name().as_encoded_bytes()) {
+            Barrier::take_down_signpost(&entry.path());
             fs::remove_file(entry.path())?;
             File::open(dir)?.sync_all()?;
         }

@@ -13,6 +13,7 @@ mod joining;
 mod last_resort;
 mod refusal;
 mod run_site;
+mod signpost;
 mod supervisor;
 
 use std::io;

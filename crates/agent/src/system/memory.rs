@@ -1,8 +1,11 @@
 //! How much memory this machine has free, and whether its kernel has killed for lack of it.
 
+use std::collections::BTreeMap;
+use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use hashferry_control::address_space_bytes;
 use rustix::fs::StatFs;
@@ -34,20 +37,56 @@ pub fn default_parent_dir() -> PathBuf {
     let first = given.unwrap_or_else(|| "/var/tmp".into());
     let is_writable = |dir: &PathBuf| rustix::fs::access(dir, rustix::fs::Access::WRITE_OK).is_ok();
     let others = ["/var/tmp".into()].into_iter().chain(std::env::current_dir()).filter(is_writable);
-    [first.clone()].into_iter().chain(others).find(|dir| !is_in_memory(dir)).unwrap_or(first)
+    [first.clone()].into_iter().chain(others).find(|dir| !is_found_in_memory(dir)).unwrap_or(first)
+}
+
+/// The devices of the overlays that have been tried, and whether each writes to memory.
+static TRIED_OVERLAYS: Mutex<BTreeMap<u64, bool>> = Mutex::new(BTreeMap::new());
+
+fn tried_overlays() -> MutexGuard<'static, BTreeMap<u64, bool>> {
+    TRIED_OVERLAYS.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+/// In a container, only a write shows what lies under an overlay. So this is for folders that are to get the job's files.
+fn is_found_in_memory(dir: &Path) -> bool {
+    if let Some((_, device)) = file_system_of(dir).filter(|(system, _)| is_overlay(system)) {
+        tried_overlays().entry(device).or_insert_with(|| writes_to_no_disk(dir) == Some(true));
+    }
+    is_in_memory(dir)
+}
+
+/// The kernel counts the bytes that a thread has written, and those of them that are bound for a disk.
+fn writes_to_no_disk(dir: &Path) -> Option<bool> {
+    let counts = || ["wchar:", "write_bytes:"].map(|name| field("/proc/thread-self/io", name));
+    let (mut file, [written, for_disk]) = (tempfile::tempfile_in(dir).ok()?, counts());
+    file.write_all(&[1; 4096]).and_then(|()| file.sync_data()).ok()?;
+    let [written_now, for_disk_now] = counts();
+    Some(written_now? > written? && for_disk_now? == for_disk?)
+}
+
+/// With its device. The folder need not exist yet.
+fn file_system_of(dir: &Path) -> Option<(StatFs, u64)> {
+    let look = |at: &Path| Some((rustix::fs::statfs(at).ok()?, rustix::fs::stat(at).ok()?.st_dev));
+    std::path::absolute(dir).ok()?.ancestors().find_map(look)
+}
+
+fn is_overlay(system: &StatFs) -> bool {
+    system.f_type as u32 == libc::OVERLAYFS_SUPER_MAGIC as u32
 }
 
 /// The folder need not exist yet.
 pub fn is_in_memory(dir: &Path) -> bool {
-    let system =
-        std::path::absolute(dir).ok().and_then(|dir| dir.ancestors().find_map(|at| rustix::fs::statfs(at).ok()));
     let is_memory = |system: &StatFs| FILE_SYSTEMS_IN_MEMORY.contains(&(system.f_type as u32));
-    system.is_some_and(|system| is_memory(&system) || layers_under(&system).iter().any(is_memory))
+    file_system_of(dir).is_some_and(|(system, device)| {
+        is_memory(&system)
+            || tried_overlays().get(&device) == Some(&true)
+            || layers_under(&system).iter().any(is_memory)
+    })
 }
 
 /// An overlay gives the size of the file system that it writes to, whose path may be out of sight.
 fn layers_under(overlay: &StatFs) -> Vec<StatFs> {
-    if overlay.f_type as u32 != libc::OVERLAYFS_SUPER_MAGIC as u32 {
+    if !is_overlay(overlay) {
         return Vec::new();
     }
     let mounts = text("/proc/self/mounts");

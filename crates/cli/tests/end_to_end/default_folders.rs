@@ -144,6 +144,34 @@ fn so_it_is_barred_after_a_kill_until_its_folder_is_removed() {
 }
 
 #[test]
+fn so_it_is_under_another_tmpdir_even_if_the_first_is_gone() {
+    let scratch = with_a_job_that_can_grow();
+    let start =
+        |tmp: &str| Running::start(&mut scratch.command_after(&format!("mkdir -p {tmp}; TMPDIR=$PWD/{tmp}"), SERVE));
+    let signposts =
+        || scratch.tree("").into_iter().filter(|path| path.to_string_lossy().contains(".hashferry-stopped"));
+    let stop_after_a_step = || {
+        let mut run = start("first");
+        run.next_json();
+        run.send_line(STEP);
+        assert_eq!(run.next_json()["steps"], 1);
+        run.kill_all();
+    };
+    stop_after_a_step();
+    let folder = barring_folder(&scratch, SERVE);
+    grown(&scratch, &format!("{SERVE} --dir {folder}"), 1).finish().expect(0, &[]);
+    assert_eq!(signposts().count(), 0);
+
+    stop_after_a_step();
+    fs::remove_dir_all(scratch.path("first")).unwrap();
+    let signpost = signposts().next().unwrap();
+    start("second").finish().expect(2, &[IS_BARRED, signpost.file_name().unwrap().to_str().unwrap()]);
+    fs::remove_file(signpost).unwrap();
+    grown(&scratch, SERVE, 0).finish().expect(0, &[]);
+    assert_eq!(signposts().count(), 0);
+}
+
+#[test]
 fn nor_does_it_go_on_in_a_folder_that_has_never_grown() {
     let scratch = with_a_job_that_can_grow();
     let mut plain = scratch.start(SERVE);

@@ -149,6 +149,25 @@ fn a_default_folder_that_can_only_be_in_memory_is_announced() {
         .expect(0, &["commits are held in memory, in ", "/over/hashferry-"]);
 }
 
+/// As in a container, which does not see the file system that its overlay writes to.
+#[test]
+fn a_default_folder_passes_over_an_overlay_on_a_hidden_tmpfs() {
+    let scratch = Scratch::new();
+    let Some(mounts) = Namespace::new(&scratch) else { return };
+    mounts.run("mkdir ram over && mount -t tmpfs -o size=77m none ram && mkdir ram/lower ram/upper ram/work");
+    mounts.run("mount -t overlay -o lowerdir=ram/lower,upperdir=ram/upper,workdir=ram/work none over || touch none");
+    if scratch.path("none").exists() || !std::path::Path::new("/proc/thread-self/io").exists() {
+        return hashferry_testing::skip("what needs an overlay, and counts of written bytes");
+    }
+    mounts.run("umount -l ram");
+    // Its result cannot be printed, so it names its folder.
+    let run = mounts.start_after("export TMPDIR=$PWD/over; exec > /dev/full", "solve three-qubits.json -n 1");
+    let log = run.finish().expect(1, &["/hashferry-"]).stderr;
+    let folder = log.split_whitespace().rfind(|word| word.contains("/hashferry-")).unwrap();
+    mounts.run(&format!("rm -r {folder}"));
+    assert!(!folder.contains("/over/") || log.contains("commits are held in memory"), "{log}");
+}
+
 const SLURM_SCRIPT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/slurm/hashferry.sbatch");
 const SLURM_VARIABLES: [(&str, &str); 3] = [("SLURM_JOB_ID", "7"), ("SLURM_SUBMIT_DIR", "."), ("HASHFERRY", BINARY)];
 

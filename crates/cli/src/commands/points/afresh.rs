@@ -171,7 +171,7 @@ impl Server {
         };
         let is_file = replies.is_file;
         drop(replies);
-        let barrier = Barrier::put_in(&dir, &key)?;
+        let barrier = Barrier::put_in_and_signpost(&dir, &key)?;
         self.replies().barrier = Some(barrier);
         if is_file { Ok(()) } else { DefaultFolder::forget_command(&dir) }
     }

@@ -138,3 +138,23 @@ fn a_job_goes_back_to_a_backup_that_later_leftovers_have_displaced() {
     job.shell("for k in 1 2 3 4 5; do cp -r backup-$k/. disk-$k; done");
     assert!(commit(job.start_hosts(&[1, 2, 3, 4, 5], |host| own_disk(host) + " --accept-loss")).0 >= backed_up);
 }
+
+#[test]
+fn a_backup_that_lands_beside_the_folders_of_another_order_is_not_passed_over() {
+    for order in [[1, 2, 3], [2, 3, 1]] {
+        let job = Job::new();
+        let (_, backed_up) = commit(job.start_hosts(&[1, 2, 3], own_disk));
+        job.shell("rm disk-*/*/held-by*; for k in 1 2 3; do cp -a disk-$k backup-$k; done");
+        commit(job.start_hosts(&[2, 3, 1], own_disk));
+        job.shell("for k in 1 2 3; do cp -a backup-$k/. disk-$k; done");
+        let refusals = job.start_hosts(&order, own_disk).into_iter().map(Running::finish);
+        refusals.for_each(|host| _ = host.expect(2, &["to go back to a backup, move the later ones away"]));
+        for (machine, host) in order.into_iter().enumerate() {
+            job.shell(&format!(
+                "cd disk-{host}; mv machine-{machine} kept; rm -r machine-*; mv kept machine-{machine}"
+            ));
+        }
+        let hosts = job.start_hosts(&order, own_disk);
+        assert!(commit(hosts).0 >= backed_up);
+    }
+}

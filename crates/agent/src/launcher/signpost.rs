@@ -1,0 +1,65 @@
+//! A file in the working folder that leads to a [`Barrier`](super::Barrier).
+//!
+//! A barrier lies in a default folder, which a launch on another host or under another `$TMPDIR` never sees. That is how a
+//! batch job is requeued, and its stream may then send a step that is meant to follow those of the stopped job.
+
+use std::ffi::OsStr;
+use std::fs::{self, File, TryLockError};
+use std::io::{self, Write};
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+
+const PREFIX: &str = ".hashferry-stopped-";
+
+fn start_of_name(key: &[u8; 32]) -> String {
+    format!("{PREFIX}{}-", &blake3::Hash::from(*key).to_hex()[..16])
+}
+
+fn own_host() -> Vec<u8> {
+    rustix::system::uname().nodename().to_bytes().into()
+}
+
+/// Returns its path. Like the barrier, it counts once its file has been closed.
+pub fn put_up(dir: &Path, key: &[u8; 32]) -> io::Result<(PathBuf, File)> {
+    let here = std::env::current_dir()?;
+    let mut draft = tempfile::Builder::new().prefix(".hashferry-").tempfile_in(&here)?;
+    let _ = draft.as_file().try_lock();
+    draft.write_all(&[&own_host()[..], b"\n", std::path::absolute(dir)?.as_os_str().as_bytes()].concat())?;
+    draft.as_file().sync_data()?;
+    let path = here.join(start_of_name(key) + &dir.file_name().unwrap_or_default().to_string_lossy());
+    let file = draft.persist(&path)?;
+    File::open(here)?.sync_all().map(|()| (path, file))
+}
+
+/// Does nothing to a path that is no signpost's.
+pub fn take_down(path: &Path) {
+    if path.file_name().is_some_and(|name| name.as_bytes().starts_with(PREFIX.as_bytes())) {
+        let _ = fs::remove_file(path);
+    }
+}
+
+/// Where a stopped job lies.
+pub struct Signpost {
+    pub path: PathBuf,
+    pub host: String,
+    pub dir: PathBuf,
+}
+
+/// One for this key, unless the user has removed its folder. Such signposts are taken down.
+pub fn find(key: &[u8; 32]) -> Option<Signpost> {
+    let entries = fs::read_dir(std::env::current_dir().ok()?).ok()?.flatten();
+    let start = start_of_name(key);
+    entries.filter(|entry| entry.file_name().as_bytes().starts_with(start.as_bytes())).find_map(|entry| {
+        let path = entry.path();
+        File::open(&path).ok().filter(|it| !matches!(it.try_lock_shared(), Err(TryLockError::WouldBlock)))?;
+        let text = fs::read(&path).ok()?;
+        let (host, dir) = text.split_at(text.iter().position(|byte| *byte == b'\n')?);
+        let dir = PathBuf::from(OsStr::from_bytes(&dir[1..]));
+        // A scheduler removes the whole of a job's `$TMPDIR`, and a user only the folder that a message has named.
+        if host == own_host() && !dir.exists() && dir.parent().is_some_and(Path::exists) {
+            take_down(&path);
+            return None;
+        }
+        Some(Signpost { path, host: String::from_utf8_lossy(host).into(), dir })
+    })
+}
