@@ -13,4 +13,4 @@ A warning on every overlay would have been false in most containers.
 
 **Test.** `a_default_folder_passes_over_an_overlay_on_a_hidden_tmpfs`.
 
-**The manual on `rsync`.** The same list said that a restore by `rsync --inplace --delete` goes unseen. A tester ran the real command in seven ways, and each was noticed. The manual and the changelog no longer say so.
+**The manual on `rsync`.** The same list said that a restore by `rsync --inplace --delete` goes unseen. A tester ran the real command in seven ways, and each was noticed. The manual no longer says so.
