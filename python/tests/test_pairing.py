@@ -37,6 +37,49 @@ def test_the_example_keeps_its_bits_through_a_kill_and_refuses_a_resize(tmp_path
     assert (refused.returncode, "a resize would lose all of it" in refused.stderr) == (2, True), refused.stderr
 
 
+WITH_NO_LAYER = """
+import sys
+import hashferry
+import numpy as np
+
+with hashferry.join("no layer") as world:
+    kind, stage, linear = sys.argv[1], int(sys.argv[2]), hashferry.LinearHash()
+    table = hashferry.Keys(world, "keys", hash=linear)
+    heat, everything = table.column("heat", 1.0), lambda: np.arange(len(table))
+    world.once(lambda: table.insert_own(np.arange(64)))
+    if kind == "tape":
+        pairs = hashferry.PairTape(world, "pairs", linear, has_idle_terms=False)
+        calls = [lambda: pairs.compile(table, everything, everything), lambda: pairs.forward(heat, kernel=None)]
+    elif kind == "kernel":
+        pairs = hashferry.KernelPairing(world, name="pairs", has_idle_terms=False)
+        step = lambda end: lambda: world.once(lambda: end(table.keys(), everything()))
+        calls = [step(pairs.start), step(pairs.finish)]
+    else:
+        (circuit := hashferry.Circuit(1, 0)).term(1, 0.5)
+        pairs = hashferry.Pairing(world, circuit, name="pairs")
+        calls = [lambda: world.once(lambda: pairs.finish(table.keys(), everything(), heat.values))]
+    for call in calls[:stage]:
+        call()
+    world.checkpoint()
+"""
+
+
+@pytest.mark.parametrize(("kind", "stages"), [("tape", 3), ("kernel", 3), ("rotations", 2)])
+def test_one_with_no_layer_is_empty_only_until_it_is_started(kind: str, stages: int, tmp_path: Path) -> None:
+    (program := tmp_path / "solver.py").write_text(WITH_NO_LAYER)
+    for stage in range(stages):
+        first = run_ranks(f"-n 2 --dir {tmp_path}/{stage}", program, kind, stage)
+        assert first.returncode == 0, first.stderr
+        resized = run_ranks(f"-n 3 --resize --dir {tmp_path}/{stage}", program, kind, stage)
+        is_refused = "and so is a pairing" in resized.stderr
+        assert (resized.returncode, is_refused) == ((2, True) if stage else (0, False)), resized.stderr
+
+
+def test_the_example_resumes_from_its_build() -> None:
+    rehearsed = command("test-resume", "-n", 2, "--every", 9, "--", sys.executable, EXAMPLE, 3, 2, 0.3, 0.6, 1e-3, 2)
+    assert rehearsed.stdout.startswith("the result is the same"), rehearsed.stderr
+
+
 @pytest.mark.parametrize("way", ["own", "declared"])
 def test_a_kernel_gives_what_it_does_on_a_tape_and_resumes(way: str) -> None:
     solver = [SOLVERS / "kernel_pairing.py", way]

@@ -12,8 +12,6 @@ mod pairing;
 mod reel;
 mod wave;
 
-use serde::de::DeserializeOwned;
-
 pub use self::add::{AddOptions, AddTape, Additions, Load, Sends, Targets, WaveSchedule};
 pub use self::pairing::{
     Asks, Built, Idle, KernelOptions, KernelPairing, PairCounts, PairKernel, PairOptions, PairTape, Pairing, Pairings,
@@ -22,7 +20,7 @@ pub use self::pairing::{
 #[doc(hidden)]
 pub use self::wave::{Carry, Deferral, WaveBuilder};
 use hashferry_core::engine::{bounds, cannot_move, read_old_ranks, require};
-use hashferry_core::{Buffer, Result, Table, World};
+use hashferry_core::{Buffer, Result, Saved, Table, World};
 
 /// The solver's index: appends the slot of each key, as [`Table::insert`] does.
 type Resolve<'a> = &'a mut dyn FnMut(&[u64], &mut Buffer<u32>) -> Result<()>;
@@ -41,12 +39,15 @@ fn slots_needed(slots: &[u32]) -> Result<u32> {
     Ok(last + 1)
 }
 
-/// Refuses a resize unless the tape had no layers.
-fn check_was_empty<H: DeserializeOwned>(world: &mut World, name: &str, layers: fn(H) -> u32) -> Result<()> {
-    let counts = read_old_ranks(world, |old| Ok(old.value(name)?.map_or(0, layers)))?;
-    let mut most = [counts.iter().map(|&(_, count)| count).max().unwrap_or(0)];
-    world.all_reduce(&mut most, u32::max)?;
-    if most == [0] {
+/// Refuses a resize unless no old rank has more of the tape than a new one would. All ranks must call it.
+fn check_was_empty(
+    world: &mut World,
+    name: &str,
+    holds_work: impl FnMut(&mut Saved<'_>) -> Result<bool>,
+) -> Result<()> {
+    let mut on_any_rank = [u8::from(read_old_ranks(world, holds_work)?.iter().any(|&(_, holds)| holds))];
+    world.all_reduce(&mut on_any_rank, u8::max)?;
+    if on_any_rank == [0] {
         Ok(())
     } else {
         Err(cannot_move(&format!("{name:?}"), "a tape is scheduled for one number, and so is a pairing"))

@@ -149,7 +149,7 @@ impl<V: Value + Send + Sync> Part for Additions<V> {
     }
 
     fn inherit(&mut self, name: &str, world: &mut World) -> Result<()> {
-        check_was_empty(world, name, |head: Head| head.layers)?;
+        check_was_empty(world, name, |old| Ok(old.value(name)?.is_some_and(|head: Head| head.layers > 0)))?;
         Self::new(&self.budget, self.head.options).map(|empty| *self = empty)
     }
 

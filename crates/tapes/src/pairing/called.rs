@@ -348,7 +348,10 @@ impl<V: Value> KernelPairing<V> {
     /// Takes up what was saved under this name, which is nothing in a new job. Call it once, before the first safe point.
     pub fn restore(&mut self, name: &str, world: &mut World) -> Result<()> {
         if world.inherited_size().is_some() {
-            return check_was_empty(world, name, |head: KernelHead| head.layers);
+            // A tape holds its layers before it is started.
+            return check_was_empty(world, name, |old| {
+                Ok(old.value(name)?.is_some_and(|head: KernelHead| head.layers > 0) || Work::was_started(old, name)?)
+            });
         }
         let Some(head) = saved_head::<KernelHead>(world, name)? else { return Ok(()) };
         self.take_form(name, head.form)?;

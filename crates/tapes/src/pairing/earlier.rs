@@ -44,13 +44,19 @@ enum Phase {
 pub struct Head {
     form: (usize, bool),
     phase: Phase,
-    pub layers: u32,
+    layers: u32,
     /// The layers that are yet to be pruned, or else the stages' rounds.
     retained: Reel,
     slots: u32,
     /// Until the pruning ends, only this rank's.
     counts: PairCounts,
     ends: [usize; 2],
+}
+
+impl Head {
+    pub fn holds_work(self) -> bool {
+        self.layers > 0 || self.phase != Phase::Recording
+    }
 }
 
 /// A term in a pair that was kept.

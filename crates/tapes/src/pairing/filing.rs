@@ -18,7 +18,7 @@ use super::mistake::Mistake;
 use super::piles::Piles;
 use super::visits::{Outgoing, ReadEnds, Visits};
 
-const LATEST: &str = "latest visits";
+pub const LATEST: &str = "latest visits";
 
 pub struct Filing {
     pub record: Record,

@@ -355,7 +355,9 @@ impl Pairing {
     pub fn restore(&mut self, name: &str, world: &mut World) -> Result<()> {
         require!(matches!(self.work, Work::Unstarted), "a pairing is restored before it is given a layer");
         if world.inherited_size().is_some() {
-            return check_was_empty(world, name, |head: Head| head.layers.min(1) as u32);
+            return check_was_empty(world, name, |old| {
+                Ok(old.value::<Head>(name)?.is_some() && Work::was_started(old, name)?)
+            });
         }
         let Some(head) = saved_head::<Head>(world, name)? else { return Ok(()) };
         if head.digest != self.head.digest {

@@ -167,7 +167,7 @@ impl<V: Value + Send + Sync> Part for Pairings<V> {
         world.all_reduce(&mut is_earlier, u8::max)?;
         match is_earlier {
             [0] => self.pairing.restore(name, world),
-            _ => check_was_empty(world, name, |head: earlier::Head| head.layers),
+            _ => check_was_empty(world, name, |old| Ok(old.value(name)?.is_some_and(earlier::Head::holds_work))),
         }
     }
 

@@ -2,13 +2,16 @@
 
 use hashferry_circuit::Circuit;
 use hashferry_core::engine::{self, require};
-use hashferry_core::{Buffer, Combine, Layer, OpenLayer, Records, Result, Route, Save, World, first_hash};
+use hashferry_core::{Buffer, Combine, Layer, OpenLayer, Records, Result, Route, Save, Saved, World, first_hash};
 use hashferry_replay::plan::Plan;
 use hashferry_replay::{Port, Prune, Rules};
 use serde::de::DeserializeOwned;
 
-use super::filing::Filing;
+use super::filing::{Filing, LATEST};
 use super::latest::SlotKeys;
+
+/// A region that a plan has from the start of its pruning.
+const PLAN: &str = "planned stages";
 
 pub enum Work {
     Unstarted,
@@ -39,9 +42,14 @@ impl Work {
         }
     }
 
+    /// Whether the pairing of this name was started in a commit. It then holds inputs, a plan or results, even with no layer.
+    pub fn was_started(saved: &mut Saved<'_>, name: &str) -> Result<bool> {
+        Ok(saved.has(&(scope(name) + LATEST))? || saved.has(&(scope(name) + PLAN))?)
+    }
+
     /// All ranks must call it.
     pub fn restore(world: &mut World, words: usize) -> Result<Self> {
-        let has_plan = world.saved().has("planned stages")?;
+        let has_plan = world.saved().has(PLAN)?;
         let filing = Filing::restore(world)?;
         if has_plan || filing.is_some() {
             engine::forgo_journal(world);
