@@ -1,9 +1,8 @@
 """Pickling the names of a solver's own safe point, so that those which share an object or memory do so again."""
 
+import copyreg
 import io
-import itertools
 import pickle
-from collections.abc import Container, Iterable
 from enum import Enum
 from types import BuiltinFunctionType, FunctionType
 from typing import Any
@@ -11,30 +10,63 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from hashferry._memory import SharedMemory, as_kind, attributes_of, has_own_layout, set_attributes, with_own_layout
+
+# Commits of earlier releases name this function here.
+from hashferry._memory import view_of as view_of
 from hashferry._native import lay_out_set, layout_of_set
-from hashferry._values import CONSTANTS, PROTOCOL, Pickler, dumps
+from hashferry._values import CONSTANTS, PROTOCOL, Pickler
 
 # No program depends on whether two names share one of these.
 _UNCHANGING = (*CONSTANTS, tuple, frozenset, type, FunctionType, BuiltinFunctionType, Enum, np.dtype)
-_ALIGNMENT_BYTES = 16
-_VIEW_TYPES = (np.ndarray, np.recarray, np.matrix, np.void, np.record)
-
-# By the id of each array that overlaps another: an array that holds its bytes, and its offset there.
-_Views = dict[int, tuple[NDArray[Any], int]]
+_PICKLING = ("__reduce__", "__reduce_ex__", "__getstate__", "__setstate__")
 
 
-class _GroupPickler(Pickler):
-    views: _Views
+class _Reduced:
+    """Comes back as what this call gives."""
+
+    def __init__(self, reduced: Any) -> None:
+        self.reduced = reduced
+
+    def __reduce__(self) -> Any:
+        return self.reduced
+
+
+def _has_own_pickle(kind: type) -> bool:
+    """Whether a subclass of `ndarray` says how it is pickled. numpy's own pickles leave out attributes or copy them."""
+    base = np.ma.MaskedArray if issubclass(kind, np.ma.MaskedArray) else np.ndarray
+    return kind in copyreg.dispatch_table or any(getattr(kind, name, 0) != getattr(base, name, 0) for name in _PICKLING)
+
+
+class _NamePickler(Pickler):
+    """It brings each array back as it lay. A variable needs none of this, since it is copied in the first run too."""
+
+    memory: SharedMemory | None = None
+
+    def reducer_override(self, value: Any) -> Any:
+        if not isinstance(value, np.ndarray | np.void):
+            return super().reducer_override(value)
+        kind, array = type(value), np.asarray(value)
+        if place := self.memory and self.memory.place_of(value):
+            layout = array.dtype, array.shape, array.strides
+            reduced: Any = view_of, (*place, kind if isinstance(value, np.void) else np.ndarray, *layout)
+        elif has_own_layout(array) and isinstance(value, np.ndarray):
+            reduced = with_own_layout(array)
+        elif kind is np.ndarray or isinstance(value, np.void) or _has_own_pickle(kind):
+            return super().reducer_override(value)
+        elif (reduced := super().reducer_override(array)) is NotImplemented:
+            reduced = array.__reduce__()
+        if kind is np.ndarray or isinstance(value, np.void):
+            return reduced
+        return as_kind, (kind, _Reduced(reduced)), attributes_of(value), None, None, set_attributes
+
+
+class _GroupPickler(_NamePickler):
     # The number of each array that is saved from where it lies, by its id.
     hosts: dict[int, int]
 
     def persistent_id(self, value: Any) -> int | None:
         return self.hosts.get(id(value))
-
-    def reducer_override(self, value: Any) -> Any:
-        if view := self.views.get(id(value)):
-            return view_of, (*view, type(value), value.dtype, value.shape, value.strides)
-        return super().reducer_override(value)
 
 
 class _GroupUnpickler(pickle.Unpickler):
@@ -42,12 +74,6 @@ class _GroupUnpickler(pickle.Unpickler):
 
     def persistent_load(self, number: int) -> NDArray[Any]:
         return self.hosts[number]
-
-
-def view_of(host: NDArray[Any], offset: int, kind: Any, dtype: np.dtype[Any], shape: Any, strides: Any) -> Any:
-    """Commits name this function."""
-    view = np.ndarray(shape, dtype, host.reshape(-1).view(np.uint8), offset, strides)
-    return view.view(kind) if issubclass(kind, np.ndarray) else view[()]
 
 
 class _WithSets:
@@ -88,74 +114,42 @@ def heads(values: dict[str, Any], arrays: list[str]) -> dict[str, tuple[bytes, b
     found, parts = {}, {name: [values[name]] for name in arrays}
     sets: dict[str, list[Any]] = {}
     for name in [name for name in values if name not in parts]:
-        (pickler := Pickler(file := io.BytesIO(), PROTOCOL)).dump(("object", values[name]))
+        (pickler := _NamePickler(file := io.BytesIO(), PROTOCOL)).dump(("object", values[name]))
         found[name] = file.getvalue(), False
         visited = [part for _, part in sorted(pickler.memo.copy().values(), key=lambda entry: entry[0])]
         parts[name] = [part for part in visited if not isinstance(part, _UNCHANGING)]
         sets[name] = [part for part in visited if isinstance(part, set | frozenset)]
         del pickler, visited
         if sets[name]:
-            found[name] = dumps(("object", _WithSets(values[name], sets[name]))), False
+            _NamePickler(file := io.BytesIO(), PROTOCOL).dump(("object", _WithSets(values[name], sets[name])))
+            found[name] = file.getvalue(), False
         # No commit may hold what cannot be read back.
         pickle.loads(found[name][0])
     hosts = {id(values[name]): name for name in arrays}
-    views = _shared_views(itertools.chain(*parts.values()), hosts)
-    memories = {id(memory) for memory, _ in views.values()}
+    memory = SharedMemory(((name, part) for name in parts for part in parts[name]), hosts)
     owners: dict[int, str] = {}
-    tied = set()
+    tied = {holder.name for shared in memory.stretches for holder in shared.holders}
     for name, its_parts in parts.items():
         for part in map(id, its_parts):
-            if (owner := owners.setdefault(part, name)) != name or part in views or part in memories:
+            if (owner := owners.setdefault(part, name)) != name:
                 tied |= {owner, name}
     group = {name: value for name, value in values.items() if name in tied}
     return found | _heads_of_group(
         group,
-        [name for key, name in hosts.items() if name in tied and key not in views],
-        views,
+        [name for name in hosts.values() if name in tied and not memory.place_of(values[name])],
+        memory,
         [one for name in group for one in sets.get(name, [])],
     )
 
 
 def _heads_of_group(
-    group: dict[str, Any], hosts: list[str], views: _Views, sets: list[Any]
+    group: dict[str, Any], hosts: list[str], memory: SharedMemory, sets: list[Any]
 ) -> dict[str, tuple[bytes, bool]]:
     if not group:
         return {}
     pickler = _GroupPickler(file := io.BytesIO(), PROTOCOL)
-    pickler.views, pickler.hosts = views, {id(group[name]): number for number, name in enumerate(hosts)}
+    pickler.memory, pickler.hosts = memory, {id(group[name]): number for number, name in enumerate(hosts)}
     pickler.dump(_WithSets(group, sets) if sets else group)
     first, layouts = next(iter(group)), [(name, (group[name].dtype, group[name].shape)) for name in hosts]
     forms = dict.fromkeys(group, ("member", first)) | {first: ("group", (file.getvalue(), layouts))}
     return {name: (pickle.dumps(form, PROTOCOL), name in hosts) for name, form in forms.items()}
-
-
-def _shared_views(parts: Iterable[Any], hosts: Container[int]) -> _Views:
-    """Arrays that overlap lie in one of the `hosts` if that covers them all, and otherwise in a copy."""
-    arrays = {id(part): np.asarray(part) for part in parts if type(part) in _VIEW_TYPES}
-    bounds = {key: _bounds(array) for key, array in arrays.items() if array.nbytes and not array.dtype.hasobject}
-    runs: list[list[int]] = []
-    end = 0
-    for key in sorted(bounds, key=bounds.__getitem__):
-        if bounds[key][0] >= end:
-            runs.append([])
-        runs[-1].append(key)
-        end = max(end, bounds[key][1])
-    views: _Views = {}
-    for run in (run for run in runs if len(run) > 1):
-        start, end = bounds[run[0]][0], max(bounds[key][1] for key in run)
-        if host := next((key for key in run if key in hosts and bounds[key] == (start, end)), None):
-            views |= {key: (arrays[host], arrays[key].ctypes.data - start) for key in run if key != host}
-            continue
-        start -= start % _ALIGNMENT_BYTES
-        memory = np.zeros(end - start, np.uint8)
-        for key in run:
-            views[key] = memory, (array := arrays[key]).ctypes.data - start
-            view_of(*views[key], np.ndarray, array.dtype, array.shape, array.strides)[...] = array
-    return views
-
-
-def _bounds(array: NDArray[Any]) -> tuple[int, int]:
-    """The address of its lowest byte, and the one after its highest."""
-    reaches = [(length - 1) * stride for length, stride in zip(array.shape, array.strides, strict=True)]
-    lowest = array.ctypes.data + sum(reach for reach in reaches if reach < 0)
-    return lowest, lowest + sum(map(abs, reaches)) + array.itemsize

@@ -13,7 +13,7 @@ use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyDict};
 use zerocopy::{FromBytes, IntoBytes};
 
-use crate::array::{self, Array};
+use crate::array::Array;
 use crate::error::{UsageError, ensure, in_python};
 use crate::kept::Named;
 use crate::pickle::loads;
@@ -39,11 +39,15 @@ fn body_region(name: &str) -> String {
     format!("body of {name}")
 }
 
-fn read<T: Element>(world: &mut World, old_rank: Option<u32>, region: &str) -> Result<Buffer<T>> {
+fn saved(world: &mut World, old_rank: Option<u32>) -> Result<hashferry::Saved<'_>> {
     match old_rank {
-        Some(old_rank) => world.inherited(old_rank)?.array_or_empty(region),
-        None => world.saved().array_or_empty(region),
+        Some(old_rank) => world.inherited(old_rank),
+        None => Ok(world.saved()),
     }
+}
+
+fn read<T: Element>(world: &mut World, old_rank: Option<u32>, region: &str) -> Result<Buffer<T>> {
+    saved(world, old_rank)?.array_or_empty(region)
 }
 
 /// A pairing of either class, and what it can come back as.
@@ -169,7 +173,12 @@ impl Session {
         old_rank: Option<u32>,
         (dtype, shape): Layout<'py>,
     ) -> PyResult<Bound<'py, PyAny>> {
-        array::wrap(self.call(dtype.py(), |world| read::<u8>(world, old_rank, &body_region(name)))?, dtype, &shape)
+        // numpy must own the elements, or the solver could not resize the array as it could before.
+        let py = dtype.py();
+        let object = py.import("numpy")?.call_method1("empty", (shape, dtype))?;
+        let (mut array, region) = (Array::writable("a saved array", &object)?, body_region(name));
+        self.call(py, |world| saved(world, old_rank)?.read_into::<u8>(&region, 0, array.elements_mut()))?;
+        Ok(object)
     }
 
     /// A member of the group in the head of `first`. The others wait in the session, which hands each out once.

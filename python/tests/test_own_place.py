@@ -25,6 +25,7 @@ def stop(folder, *names):
     [
         ["shared_generator", "views", "records", "byte_order"],
         ["order_of_a_set"],
+        ["masked", "history"],
     ],
 )
 def test_state_comes_back_as_it_was(names, tmp_path):

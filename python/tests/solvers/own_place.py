@@ -73,6 +73,24 @@ def order_of_a_set():
     return {"waiting": waiting}, lambda state: state["waiting"].pop()
 
 
+def masked():
+    def advance(state):
+        state["field"] *= 2
+        state["edge"][len(state["results"])] = True
+        return state["inside"].sum()
+
+    field, edge = np.ones(8, int), np.zeros(8, bool)
+    return {"field": field, "edge": edge, "inside": np.ma.masked_array(field, edge)}, advance
+
+
+def history():
+    def advance(state):
+        state["history"].resize((len(state["history"]) + 1000, 2), refcheck=False)
+        return state["history"].size
+
+    return {"history": np.zeros((0, 2))}, advance
+
+
 with hashferry.join("own place") as world:
     solvers = [globals()[name]() for name in sys.argv[1:]]
     first = {"results": []} | {name: value for names, _ in solvers for name, value in names.items()}
