@@ -39,6 +39,35 @@ def test_it_resumes_from_safe_points_and_refuses_a_resize(way: str, tmp_path: Pa
     assert (refused.returncode, cause in refused.stderr) == (2, True), refused.stderr
 
 
+LEAVES_ITS_SHELF = """
+import os
+import hashferry
+import numpy as np
+
+with hashferry.join("history") as world:
+    history, step = hashferry.Shelf(world, None, np.float64), 0
+    for old_rank in world.inherited_ranks:
+        step = world.restore("step", 0, old_rank=old_rank)
+    if world.rank == 1 and not world.inherited_size:
+        history.append(np.ones(3))
+    if "ENDS" not in os.environ:
+        world.commit({"step": step + 1, "history": history})
+"""
+
+
+def test_a_solver_that_goes_on_without_its_shelf_must_accept_the_loss(tmp_path: Path) -> None:
+    (program := tmp_path / "solver.py").write_text(LEAVES_ITS_SHELF)
+    assert run_ranks(f"-n 2 --dir {tmp_path}/state", program).returncode == 0
+    resize = f"-n 3 --resize --dir {tmp_path}/state"
+    with pytest.MonkeyPatch.context() as changed:
+        changed.setenv("ENDS", "1")
+        ending = run_ranks(resize, program)
+    for refused in (ending, run_ranks(resize, program)):
+        assert (refused.returncode, 'history" holds arrays' in refused.stderr) == (2, True), refused.stderr
+    accepted = run_ranks(f"{resize} --accept-loss", program)
+    assert (accepted.returncode, "drops the arrays of the shelf" in accepted.stderr) == (0, True), accepted.stderr
+
+
 def test_misuse_is_refused_and_leaves_the_shelf_as_it_was() -> None:
     def solver(world: hashferry.World) -> None:
         with pytest.raises(TypeError, match="cannot hold object"):

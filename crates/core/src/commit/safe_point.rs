@@ -127,6 +127,7 @@ impl SafePoint<'_> {
         self.rounds.links.check_no_round_is_unfinished()?;
         let is_first = !self.commits.needs_old_ranks && !std::mem::replace(&mut self.commits.is_under_way, true);
         if is_first {
+            self.commits.check_no_shelf_is_lost(self.rounds)?;
             self.commits.check_values_were_found()?;
             self.commits.check_old_state_was_read(self.rounds)?;
             self.commits.report_what_was_read()?;

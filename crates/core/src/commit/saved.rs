@@ -115,7 +115,7 @@ impl Saved<'_> {
         Ok(Some(bytes))
     }
 
-    fn regions(&self) -> &[(String, Stored)] {
+    pub(super) fn regions(&self) -> &[(String, Stored)] {
         match &self.source {
             Source::Own => &self.commits.regions.0,
             Source::OldRank { regions, .. } => &regions.0,

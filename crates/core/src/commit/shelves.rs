@@ -1,7 +1,8 @@
 //! Shelves in a cut. Each has a stream of its own, and a cut adds only what the shelf has not deposited there.
 
-use super::{Commits, Save, Saved};
+use super::{Commits, Save, Saved, region_name, region_stream};
 use crate::error::require;
+use crate::round::Rounds;
 use crate::shelf::{Sealed, Shelf, SolverShelf, Stream};
 use crate::{Error, Result};
 
@@ -50,6 +51,16 @@ impl SolverShelf {
     }
 }
 
+impl Saved<'_> {
+    /// The name of a solver's shelf that holds arrays. Only a solver's has a region of its bare name, for its element.
+    pub(super) fn filled_shelf(&self) -> Option<String> {
+        let names = || self.regions().iter().map(|(stream, _)| region_name(stream));
+        let is_filled = |name: &&str| self.stream_len(&region_stream(&format!("index of {name}"))) > 0;
+        let mut filled = names().filter_map(|name| name.strip_prefix(STREAM_OF)).filter(is_filled);
+        filled.find(|shelf| names().any(|name| name == *shelf)).map(str::to_owned)
+    }
+}
+
 impl Save<'_> {
     pub(super) fn shelved_bytes(&self) -> u64 {
         self.shelves.iter().map(|shelf| shelf.saved_bytes()).sum()
@@ -63,6 +74,35 @@ impl Save<'_> {
 impl Commits {
     pub(crate) fn new_shelf_stream(&self) -> Option<Stream> {
         self.depot.as_ref().map(|depot| depot.new_stream())
+    }
+
+    /// No call reads an old rank's shelf, so a solver that goes on after a resize would lose it. Declared shelves
+    /// refuse for themselves. All ranks must call it.
+    pub(crate) fn check_no_shelf_is_lost(&mut self, rounds: &mut Rounds) -> Result<()> {
+        let Some(old_size) = self.inherited_size().filter(|_| !self.has_steps) else { return Ok(()) };
+        let mut filled = None;
+        for old_rank in self.inherited_ranks() {
+            filled = filled.or(self.inherited(old_rank)?.filled_shelf());
+        }
+        let accepts_loss = self.agent.as_ref().is_some_and(|agent| agent.accepts_loss);
+        let mut first = [filled.as_ref().map_or(u32::MAX, |_| self.rank), u32::from(!accepts_loss)];
+        rounds.all_reduce(&mut first, u32::min)?;
+        let ([rank, must_keep], mut name) = (first, filled.unwrap_or_default().into_bytes());
+        if rank == u32::MAX {
+            return Ok(());
+        }
+        let mut length = [if rank == self.rank { name.len() as u32 } else { 0 }];
+        rounds.all_reduce(&mut length, u32::max)?;
+        name.resize(length[0] as usize, 0);
+        rounds.broadcast(rank, &mut name)?;
+        let name = String::from_utf8_lossy(&name);
+        if must_keep == 0 {
+            return self.notify(&format!("loss is accepted, so the resize drops the arrays of the shelf {name:?}"));
+        }
+        Err(Error::Input(format!(
+            "the shelf {name:?} holds arrays, which belong to one rank, so a resize would lose all of it. The folder is \
+             unchanged. Go on with -n {old_size}, or give --accept-loss to drop the arrays"
+        )))
     }
 
     /// `empty` makes the shelf, given its stream.

@@ -139,7 +139,11 @@ impl World {
 
     /// Leaves the job in good order, once every rank has finished.
     pub fn finish(mut self) -> Result<()> {
-        let checked = finish_steps(&mut self).and_then(|()| self.commits.check_mixes_no_old_and_new_state());
+        let checked = finish_steps(&mut self)
+            .and_then(|()| {
+                if self.commits.is_under_way { Ok(()) } else { self.commits.check_no_shelf_is_lost(&mut self.rounds) }
+            })
+            .and_then(|()| self.commits.check_mixes_no_old_and_new_state());
         match checked.and_then(|()| self.commits.report_what_was_read()) {
             Ok(()) => self.leave()?,
             Err(error) => return Err(self.fail(error)),
