@@ -33,6 +33,17 @@ private:
     void (*tidy_)(void*);
 };
 
+// Where the handle of declared state lies.
+struct Place {
+    uintptr_t address;
+    // Those of the object that has the handle, and so the distance between two in a container.
+    size_t bytes;
+    // The steps that were under way when it was declared.
+    size_t depth;
+
+    bool is_beside(uintptr_t other) const noexcept { return address + bytes == other || other + bytes == address; }
+};
+
 // A world's steps.
 class Steps {
 public:
@@ -46,16 +57,16 @@ public:
         step();
         depth_--;
         require(
-            std::ranges::none_of(moves_, [](const Move& move) { return move.has_assignment && move.to != move.from; }),
-            "a step has swapped or assigned the handles of state that was declared before it, which no commit would "
-            "hold; swap the contents, as with std::swap_ranges");
+            std::ranges::none_of(moves_, [&](const Move& move) { return changes_order(move); }),
+            "a step has swapped or assigned the handles of state that was declared before it, or turned a ring of them, "
+            "which no commit would hold; swap the contents, as with std::swap_ranges, or choose by the step's number");
         moves_ = std::move(outer);
         for (const auto& variable : untidy_)
             if (const auto alive = variable.lock()) alive->close();
     }
 
     // For a handle that the step under way did not declare.
-    void note_move(const void* handle, const void* from, const void* to, bool is_assignment) noexcept {
+    void note_move(const void* handle, uintptr_t from, uintptr_t to, bool is_assignment) noexcept {
         auto move = std::ranges::find(moves_, handle, &Move::handle);
         if (move == moves_.end()) move = moves_.insert(move, {handle, from, to, false});
         move->to = to, move->has_assignment |= is_assignment;
@@ -66,15 +77,31 @@ public:
         untidy_.push_back(variable);
     }
 
+    void watch(const std::shared_ptr<Place>& place) {
+        std::erase_if(places_, [](const auto& other) { return other.expired(); });
+        places_.push_back(place);
+    }
+
 private:
     struct Move {
-        const void *handle, *from, *to;
-        // A vector that grows moves its handles too, but assigns none.
+        const void* handle;
+        uintptr_t from, to;
         bool has_assignment;
     };
 
+    // A vector that grows moves its handles too. But it assigns none, and takes their neighbours along.
+    bool changes_order(const Move& move) const {
+        const auto has_stayed_beside = [&](const std::weak_ptr<Place>& other) {
+            const auto place = other.lock();
+            return place && place->depth <= depth_ && (place->is_beside(move.from) || place->is_beside(move.to)) &&
+                   std::ranges::none_of(moves_, [&](const Move& own) { return own.to == place->address; });
+        };
+        return move.to != move.from && (move.has_assignment || std::ranges::any_of(places_, has_stayed_beside));
+    }
+
     size_t depth_ = 0;
     std::vector<Move> moves_;
+    std::vector<std::weak_ptr<Place>> places_;
     std::vector<std::weak_ptr<Untidy>> untidy_;
 };
 
@@ -84,21 +111,34 @@ class Declared {
 public:
     // `call` fills the handle in. State that is never saved may go anywhere.
     Declared(Steps& steps, auto&& call, bool is_saved = true)
-        : steps_(&steps), depth_(is_saved ? steps.depth() : SIZE_MAX), handle_(make<Handle<T, Free>>(call)) {}
+        : steps_(&steps), handle_(make<Handle<T, Free>>(call)) {
+        if (is_saved) steps.watch(place_ = std::make_shared<Place>(Place{address(), sizeof(*this), steps.depth()}));
+    }
 
     Declared(Declared&& other) noexcept { take(other, false); }
     Declared& operator=(Declared&& other) noexcept { return take(other, true), *this; }
 
     T* get() const noexcept { return handle_.get(); }
 
+    // For an owner that has other members too.
+    template <class Owner>
+    Declared within() && {
+        if (place_) place_->bytes = sizeof(Owner);
+        return std::move(*this);
+    }
+
 private:
+    uintptr_t address() const noexcept { return reinterpret_cast<uintptr_t>(this); }
+
     void take(Declared& other, bool is_assignment) noexcept {
-        steps_ = other.steps_, depth_ = other.depth_, handle_ = std::move(other.handle_);
-        if (handle_ && depth_ < steps_->depth()) steps_->note_move(get(), &other, this, is_assignment);
+        steps_ = other.steps_, place_ = std::move(other.place_), handle_ = std::move(other.handle_);
+        if (!place_) return;
+        const uintptr_t from = std::exchange(place_->address, address());
+        if (place_->depth < steps_->depth()) steps_->note_move(get(), from, address(), is_assignment);
     }
 
     Steps* steps_ = nullptr;
-    size_t depth_ = 0;
+    std::shared_ptr<Place> place_;
     Handle<T, Free> handle_;
 };
 

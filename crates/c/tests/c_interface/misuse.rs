@@ -12,7 +12,7 @@ fn a_mistake_that_only_a_resume_would_show_is_refused_in_the_first_run() {
         ("freed", "a step has freed \"heat\""),
         ("result list stop", "differ in a shared variable or in the result of a step"),
         ("build", "\"heat\""),
-        ("swapped", "swapped or assigned the handles"),
+        ("swapped ring-of-columns ring-of-variables", "swapped or assigned the handles"),
         ("tape-function", "\"total\" was changed by a function"),
         ("tape-width", "the width 2, and the tape 1"),
         ("ignored", "layer 9"),

@@ -1,5 +1,6 @@
 // Makes the mistake with steps that its argument names. A resumed or resized job would answer wrongly after each.
 
+#include <deque>
 #include <hashferry.hpp>
 
 static hf_status ignore_a_failure(void* world, void*) {
@@ -15,6 +16,13 @@ static hf_status hand_on_a_refusal(void* world, void*) {
 static hf_status fail_and_go_on(void* world, void*) {
     hf_fail(static_cast<hf_world*>(world), HF_ERROR_SOLVER, "gave up");
     return HF_OK;
+}
+
+template <class Handle>
+static void turn_a_ring(hf::World& world, auto& owner, auto... kind) {
+    std::deque<Handle> ring;
+    for (const char* name : {"older", "old", "new"}) ring.emplace_back(owner, name, kind...);
+    world.once([&] { ring.push_back(std::move(ring.front())), ring.pop_front(); });
 }
 
 static void make(hf::World& world, std::string_view mistake) {
@@ -37,6 +45,8 @@ static void make(hf::World& world, std::string_view mistake) {
     if (mistake == "build") world.build([&] { heat[0] += 1; });
     if (mistake == "freed") world.once([&] { (void)hf::Column<double>(std::move(heat)); });
     if (mistake == "swapped") world.steps(2, [&](uint64_t) { std::swap(heat, next); });
+    if (mistake == "ring-of-columns") turn_a_ring<hf::Column<double>>(world, keys);
+    if (mistake == "ring-of-variables") turn_a_ring<hf::Variable<double>>(world, world, hf::shared);
     if (mistake == "tape-function") {
         hf::PairTape<double, 1> tape(world, "tape", hf::LinearHash(1));
         const auto slots = [&] { return ++*total, std::vector<uint32_t>(); };
