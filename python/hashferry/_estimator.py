@@ -3,11 +3,14 @@
 import functools
 import hashlib
 import inspect
+import itertools
 import math
+import os
 import threading
 import uuid
 import warnings
 from collections.abc import Iterable
+from contextlib import AbstractContextManager
 from pathlib import Path
 from typing import Any
 
@@ -70,7 +73,7 @@ class Estimator(BaseEstimatorV2):  # type: ignore[misc]
         fields.setdefault("estimate", fields.get("errors") is not False)
         self._processes, self._fields, self._lock = processes, fields, threading.RLock()
         self._job: SilentJob | None = None
-        self._job_text = ""
+        self._job_text, self._owner = "", os.getpid()
         self.default_precision = default_precision
 
     def __getstate__(self) -> dict[str, Any]:
@@ -78,12 +81,18 @@ class Estimator(BaseEstimatorV2):  # type: ignore[misc]
         return {**vars(self), "_lock": None, "_job": None}
 
     def __setstate__(self, state: dict[str, Any]) -> None:
-        self.__dict__.update(state, _lock=threading.RLock())
+        self.__dict__.update(state, _lock=threading.RLock(), _owner=os.getpid())
+
+    def _own_lock(self) -> AbstractContextManager[object]:
+        """A forked process has a copy too, which leaves the job and the lock to its parent."""
+        if self._owner != os.getpid():
+            self.__setstate__(self.__getstate__())
+        return self._lock
 
     @property
     def pid(self) -> int | None:
         """The launcher's process id, while the ranks run."""
-        return None if self._job is None else self._job.pid
+        return None if self._job is None or self._owner != os.getpid() else self._job.pid
 
     def run(self, pubs: Iterable[EstimatorPubLike], *, precision: float | None = None) -> "FinishedJob":
         """Returns once all values are known, so that Ctrl-C and warnings reach the caller."""
@@ -124,7 +133,7 @@ class Estimator(BaseEstimatorV2):  # type: ignore[misc]
         return without_notes(fields)
 
     def _run_pubs(self, read: list[ReadPub], jobs: dict[int, Entry | None]) -> list[PubResult]:
-        with self._lock:
+        with self._own_lock():
             try:
                 return [self._run_pub(pub, jobs[id(pub.circuit)], observables) for pub, observables in read]
             except hashferry.Error:
@@ -173,15 +182,26 @@ class Estimator(BaseEstimatorV2):  # type: ignore[misc]
         text = job_text(dict(sorted(fields.items())))
         if self._job is None or text != self._job_text:
             self.close()
-            options = dict(self._options)
-            if options.get("dir") is not None:
-                options["dir"] = Path(options["dir"], f"job-{hashlib.sha256(text.encode()).hexdigest()[:16]}")
-            self._job, self._job_text = SilentJob(fields, self._processes, **options), text
+            self._job, self._job_text = self._launched(fields, text), text
         return self._job
+
+    def _launched(self, fields: Entry, text: str) -> SilentJob:
+        """A copy may be running the same job. This one needs nothing of that folder, so the next name will do."""
+        if (folder := self._options.get("dir")) is None:
+            return SilentJob(fields, self._processes, **self._options)
+        name = f"job-{hashlib.sha256(text.encode()).hexdigest()[:16]}"
+        for taken in itertools.count():
+            own = Path(folder, f"{name}-{taken}" if taken else name)
+            try:
+                return SilentJob(fields, self._processes, **{**self._options, "dir": own})
+            except hashferry.Error as error:
+                if own.name not in str(error) or "is in use by another launch" not in str(error):
+                    raise
+        raise AssertionError("a count has no end")
 
     def close(self) -> None:
         """Ends the ranks. A later `run` starts new ones."""
-        with self._lock:
+        with self._own_lock():
             job, self._job = self._job, None
             if job is not None:
                 job.close()

@@ -1,5 +1,7 @@
 """`hashferry.qiskit.Estimator` against Qiskit's own, and OpenQASM 3."""
 
+import copy
+import multiprocessing
 import pickle
 
 import numpy as np
@@ -159,6 +161,27 @@ def test_angles_that_are_not_linear_take_their_values_and_a_copy_has_its_own_ran
         with pickle.loads(pickle.dumps(estimator)) as twin:
             assert twin.run([pub]).result()[0].data.evs == pytest.approx(wanted, abs=1e-12)
             assert twin.pid != estimator.pid
+
+
+@pytest.mark.filterwarnings("ignore:.*fork")
+def test_a_copy_and_a_forked_process_start_ranks_of_their_own_in_one_dir(tmp_path):
+    (circuit := QuantumCircuit(1)).rx(0.4, 0)
+
+    def check(own):
+        assert own.run([(circuit, "Z")]).result()[0].data.evs == pytest.approx(np.cos(0.4))
+
+    def check_and_close(own):
+        with own:
+            check(own)
+
+    with Estimator(1, dir=tmp_path) as estimator:
+        check(estimator)
+        first = estimator.pid
+        check_and_close(copy.deepcopy(estimator))
+        (child := multiprocessing.get_context("fork").Process(target=check_and_close, args=[estimator])).start()
+        child.join()
+        check(estimator)
+        assert (child.exitcode, estimator.pid) == (0, first)
 
 
 def test_an_evolution_gate_takes_the_step_that_a_transpiler_would_give_it_and_says_so():
