@@ -1,5 +1,7 @@
 """Files of OpenQASM as circuits."""
 
+import functools
+import itertools
 import os
 import re
 from pathlib import Path
@@ -13,7 +15,9 @@ from hashferry._native import InputError
 OPENQASM_3 = re.compile(r"""\A\s*(OPENQASM\s+3|include\s*["']stdgates\.inc)""")
 
 # PennyLane writes this statement of OpenQASM 3 into files of 2. Those know no global phase.
-GLOBAL_PHASE = re.compile(r"(?<=[;}])(\s*)(gphase\s*\([^;]*;)")
+GLOBAL_PHASE = re.compile(r"(?<=[;}])(\s*)(gphase\s*\([^;]*;?)")
+# What follows its angle: any qubits, and the semicolon.
+PHASES_END = re.compile(r"\s*(\w+(\s*\[\s*\d+\s*\])?\s*(,\s*|(?=;)))*;")
 
 
 def load(path: str | os.PathLike[str]) -> QuantumCircuit:
@@ -40,7 +44,7 @@ def load_openqasm_2(text: str, path: Path) -> QuantumCircuit:
     declared = {name: kind for kind, name in re.findall(r"\b(gate|opaque)\s+(\w+)", "\n".join(texts))}
     try:
         circuit = qasm2.loads(
-            text if "gphase" in declared else GLOBAL_PHASE.sub(lambda found: found[1] + blanked(found[2]), text),
+            text if "gphase" in declared else GLOBAL_PHASE.sub(functools.partial(without_phase, path), text),
             include_path=[path.parent],
             custom_instructions=[gate for gate in qasm2.LEGACY_CUSTOM_INSTRUCTIONS if gate.name not in declared],
             custom_classical=qasm2.LEGACY_CUSTOM_CLASSICAL,
@@ -50,6 +54,17 @@ def load_openqasm_2(text: str, path: Path) -> QuantumCircuit:
     if declared.get("delay") == "opaque":
         restore_delays(circuit)
     return circuit
+
+
+def without_phase(path: Path, found: re.Match[str]) -> str:
+    """Refuses a match that holds more than the one statement."""
+    rest = found[2].partition("(")[2]
+    depths = itertools.accumulate((letter == "(") - (letter == ")") for letter in rest)
+    angle = sum(1 for _ in itertools.takewhile(lambda depth: depth >= 0, depths))
+    if not PHASES_END.fullmatch(rest, angle + 1):
+        line = found.string.count("\n", 0, found.start(2)) + 1
+        raise InputError(f"{path}:{line}: this 'gphase' lacks its closing bracket or its semicolon")
+    return found[1] + blanked(found[2])
 
 
 def restore_delays(circuit: QuantumCircuit) -> None:

@@ -1,6 +1,7 @@
 """OpenQASM 3. Qiskit's importer walks the file, but misreads arguments, ranges and modifiers. This reads those."""
 
 import functools
+import operator
 import re
 from typing import Any, TypeAlias
 
@@ -36,6 +37,9 @@ Modifier: TypeAlias = ControlModifier | InverseModifier | PowerModifier
 # The standard gates that are another with one control. Qiskit 2.0 does not find them for an annotated control.
 CONTROLLED = {"x", "y", "z", "h", "s", "sdg", "sx", "swap", "p", "rx", "ry", "rz", "cx", "cz"}
 
+ARITHMETIC = {"+": operator.add, "-": operator.sub, "*": operator.mul, "/": operator.truediv}
+NUMBERS = {types.Angle, types.Float, types.Int, types.Uint}
+
 
 def load_openqasm_3(text: str, name: str) -> QuantumCircuit:
     try:
@@ -54,14 +58,27 @@ def load_openqasm_3(text: str, name: str) -> QuantumCircuit:
 
 
 class Values(ValueResolver):
+    def __init__(self, context: State, strict: bool) -> None:
+        super().__init__(context, strict)
+        # Operands are looked at twice, which would otherwise double the work at each level of an expression.
+        self._seen: dict[int, tuple[Any, types.Type]] = {}
+
+    def visit(self, node: ast.Expression, context: None = None) -> tuple[Any, types.Type]:
+        if id(node) not in self._seen:
+            self._seen[id(node)] = super().visit(node)
+        return self._seen[id(node)]
+
     def visit_BinaryExpression(self, node: ast.BinaryExpression) -> tuple[Any, types.Type]:
+        (left, left_kind), (right, right_kind) = self.visit(node.lhs), self.visit(node.rhs)
+        kinds = {type(left_kind), type(right_kind)}
+        # A gate's angle is a plain number. Qiskit's importer refuses to add an integer to one, or to multiply two.
+        if not self._strict and node.op.name in ARITHMETIC and types.Angle in kinds and kinds <= NUMBERS:
+            return ARITHMETIC[node.op.name](left, right), types.Angle(left_kind.const and right_kind.const)
         value, kind = super().visit_BinaryExpression(node)
-        if node.op.name == "/" and isinstance(kind, types.Int | types.Uint) and kind.const:
-            above, below = self.visit(node.lhs)[0], self.visit(node.rhs)[0]
-            if above % below:
-                raise_from_node(
-                    node, f"{above}/{below} divides integers, which rounds; write {above}.0/{below}, or the integer"
-                )
+        if node.op.name == "/" and isinstance(kind, types.Int | types.Uint) and kind.const and left % right:
+            raise_from_node(
+                node, f"{left}/{right} divides integers, which rounds; write {left}.0/{right}, or the integer"
+            )
         return value, kind
 
     def _index_collection(self, bits: Any, kind: types.Type, index: Any, node: ast.QASMNode) -> tuple[Any, types.Type]:

@@ -13,7 +13,7 @@ from typing import NamedTuple
 from qiskit.circuit import ParameterExpression, QuantumCircuit
 from qiskit.quantum_info import Clifford
 
-from hashferry._qiskit_matrices import Rotations, matrix_of, placed, rotations_of
+from hashferry._qiskit_matrices import LIMITS_WEIGHT, Rotations, matrix_of, placed, rotations_of
 from hashferry._qiskit_parts import CLIFFORDS, Named, Noise, Rotation, Step, inverse, quarter_turns
 
 # A definition is held against its matrix up to this size. On n qubits, that takes up to 4^n rotations in each pass.
@@ -167,14 +167,16 @@ def by_its_matrix(steps: list[Named | Rotation], qubits: list[int], place: str) 
         (step[0], tuple(map(qubits.index, step.qubits)), fixed_angle(step) if isinstance(step, Rotation) else None)
         for step in steps
     )
-    if (found := smaller_rotations(shape, len(qubits))) is None:
+    if (found := smaller_rotations(shape, len(qubits), LIMITS_WEIGHT.get())) is None:
         return None
     return list(placed(found, qubits, place, is_correction=any(step.is_correction for step in turns)))
 
 
 # A circuit repeats a few gates in many places, and this takes far longer than the rest of their conversion.
 @functools.lru_cache(maxsize=256)
-def smaller_rotations(shape: tuple[tuple[str, tuple[int, ...], float | None], ...], count: int) -> Rotations | None:
+def smaller_rotations(
+    shape: tuple[tuple[str, tuple[int, ...], float | None], ...], count: int, limits_weight: bool
+) -> Rotations | None:
     """`shape` has each step's name or letters, its qubits among `count`, and its angle if it is a rotation."""
     steps = [
         Named(name, list(own), "") if angle is None else Rotation(name, list(own), angle, "")
@@ -186,7 +188,9 @@ def smaller_rotations(shape: tuple[tuple[str, tuple[int, ...], float | None], ..
     own = spreading(moved) + (0 if absorbed_frame(named, qubits).keeps_weights() else 1)
     if own < 1 or (found := rotations_of(matrix_of(steps, qubits))) is None:
         return None
-    return found if spreading(placed(found, qubits, "", is_correction=False)) < own / 2 else None
+    # With a swap, the steps move a letter through heavier strings, so any gain counts.
+    most = own - 1e-6 if limits_weight and found.swaps_first else own / 2
+    return found if spreading(placed(found, qubits, "", is_correction=False)) < most else None
 
 
 def spreading(steps: Iterable[Step]) -> float:

@@ -4,6 +4,7 @@ Qiskit's circuit for a matrix has `cx` gates and large angles, however little th
 `journal/bugs/matrix-gates-under-a-weight-limit-gave-zero.md`.
 """
 
+import contextvars
 import functools
 import itertools
 import math
@@ -32,6 +33,9 @@ MOST_PASSES = 12
 PLANES = {(0, 1): "ZI", (0, 2): "YI", (1, 2): "XI", (3, 4): "IZ", (3, 5): "IY", (4, 5): "IX"}
 PLANES |= {(one, 3 + other): "XYZ"[one] + "XYZ"[other] for one, other in itertools.product(range(3), repeat=2)}
 
+# It is set for a job with a limit on weight, and none on length.
+LIMITS_WEIGHT = contextvars.ContextVar("limits weight", default=False)
+
 
 class Turn(NamedTuple):
     """`exp(-i angle P / 2)`, with a letter of P for each of the matrix's qubits in turn."""
@@ -51,12 +55,20 @@ def rotations_of(matrix: Matrix) -> Rotations | None:
         return Rotations([Turn(letters[0], angle) for letters, angle in plane_rotations(np.kron(np.eye(2), matrix))])
     if len(matrix) > 4:
         return small_rotations(matrix) or rotations_by_roots(matrix)
-    # A swap changes no weight, but its three rotations would pass through a heavier string. It does leave a frame in
-    # which Majorana strings are long, so a gate that could act on fermions takes one only if that is all it does.
-    most_staying = ROUNDING if conserves_parity(matrix) else math.sqrt(0.5) - 1e-6
-    if np.linalg.norm(in_six_dimensions(matrix)[:3, :3], 2) < most_staying:
+    if takes_swap(matrix):
         return Rotations(plane_rotations(matrix @ SwapGate().to_matrix()), swaps_first=True)
     return Rotations(plane_rotations(matrix))
+
+
+def takes_swap(matrix: Matrix) -> bool:
+    """A named swap changes no weight, whereas rotations that move a letter to the other qubit pass a heavier string."""
+    # The singular values are the cosines by which three axes stay on their qubit. A swap makes them sines.
+    staying = np.linalg.svd(in_six_dimensions(matrix)[:3, :3], compute_uv=False)
+    if LIMITS_WEIGHT.get():
+        return bool(np.sum(staying**2) < 1.5 - 1e-6)
+    # A swap leaves a frame in which Majorana strings are long, so a gate that could act on fermions takes one only if
+    # that is all it does.
+    return bool(staying.max() < (ROUNDING if conserves_parity(matrix) else math.sqrt(0.5) - 1e-6))
 
 
 def conserves_parity(matrix: Matrix) -> bool:

@@ -22,7 +22,7 @@ from qiskit.circuit import (
     Reset,
     library,
 )
-from qiskit.circuit.library import PauliEvolutionGate, UnitaryGate, get_standard_gate_name_mapping
+from qiskit.circuit.library import Initialize, PauliEvolutionGate, UCGate, UnitaryGate, get_standard_gate_name_mapping
 from qiskit.exceptions import QiskitError
 from qiskit.quantum_info import Kraus, Operator, SparsePauliOp
 from qiskit.synthesis import LieTrotter
@@ -31,9 +31,18 @@ from hashferry._native import InputError
 from hashferry._qiskit_definitions import definition, is_reversed
 from hashferry._qiskit_frames import cliffords_last, gate_steps, subcircuit_steps
 from hashferry._qiskit_matrices import Matrix, placed, rotations_of, small_rotations
+from hashferry._qiskit_multiplexers import merged_difference
 from hashferry._qiskit_noise import Model, generators
 from hashferry._qiskit_parts import CLIFFORDS, Named, Noise, Rotation, Step, inverse
-from hashferry._qiskit_states import amplitudes, error_of, is_undoing, preparing_rotations
+from hashferry._qiskit_states import (
+    amplitudes,
+    correcting_rotations,
+    error_of,
+    forward_gate,
+    is_undoing,
+    preparing_rotations,
+    state_before,
+)
 from hashferry._qiskit_terms import paulis
 from hashferry._strings import first_clash, string
 
@@ -56,7 +65,7 @@ MOST_KEPT_CONTROLS = 6
 # Qiskit's circuit for a matrix may be off by about 1e-4. One that is off by more than this is wrong.
 MATRIX_ERROR = 1e-2
 
-# Qiskit's circuit for a state or a control is replaced if it is further off than the first. Others are refused beyond
+# Qiskit's circuit for a state or a control is corrected if it is further off than the first. Others are refused beyond
 # the second, since Qiskit takes their numbers only to 1e-10.
 STATE_ERROR = 1e-12
 DEFINITION_ERROR = 1e-9
@@ -145,19 +154,47 @@ def defined_steps(operation: Operation, circuit: QuantumCircuit, qubits: list[in
     if isinstance(operation, ControlledGate) and (own := corrected_control(operation, qubits, place)):
         yield from own
         return
-    error, state = error_of(circuit, operation), amplitudes(operation)
-    if state is not None and not error <= STATE_ERROR:
-        made: list[Step] = [
-            Rotation(letters, [qubits[qubit] for qubit in own], angle, place, is_correction=True)
-            for letters, own, angle in preparing_rotations(state)
-        ]
-        yield from map(inverse, reversed(made)) if is_undoing(operation) else made
-    elif error <= DEFINITION_ERROR:
+    if isinstance(operation, Initialize):
+        yield from initializing_steps(circuit, qubits, place)
+    elif amplitudes(operation) is not None:
+        yield from corrected_preparation(operation, qubits, place, are_zeros=False) or steps(circuit, qubits, place)
+    elif (
+        isinstance(operation, UCGate)
+        and not operation.up_to_diagonal
+        and ((merged := merged_difference(operation)) > STATE_ERROR)
+    ):
+        raise InputError(f"Qiskit has merged blocks of {place} that differ by {merged:.1g}; give it mux_simp=False")
+    elif (error := error_of(circuit, operation)) <= DEFINITION_ERROR:
         yield from steps(circuit, qubits, place)
     else:
         raise InputError(
             f"Qiskit's circuit for {place} is off by {error:.1g}; give its whole matrix to circuit.unitary"
         )
+
+
+def initializing_steps(circuit: QuantumCircuit, qubits: list[int], place: str) -> Iterator[Step]:
+    """For the definition of `initialize`. Its resets leave zeros, so its preparation need be right only on those."""
+    *resets, (_, preparing) = steps_by_instruction(circuit, qubits, place)
+    yield from itertools.chain(*(own for _, own in resets))
+    own = corrected_preparation(circuit.data[-1].operation, qubits, place, are_zeros=True)
+    yield from gate_steps(own, qubits, place) if own else preparing
+
+
+def corrected_preparation(gate: Operation, qubits: list[int], place: str, *, are_zeros: bool) -> list[Step]:
+    """Empty if the definition will do. Otherwise the steps differ from that by no more than it misses its state.
+
+    An inverse goes by the gate that it undoes, so that the two always cancel.
+    """
+    if (state := amplitudes(gate)) is None:
+        return []
+    circuit = definition(forward := forward_gate(gate), place)
+    if error_of(circuit, forward) <= STATE_ERROR:
+        return []
+    # Qiskit's own matrices in that circuit need not be unitary, so the correction goes by the steps that they become.
+    kept = [] if are_zeros else list(steps(circuit, qubits, place))
+    turns = preparing_rotations(state) if are_zeros else correcting_rotations(state_before(kept, qubits, state))
+    made = [Rotation(letters, [qubits[bit] for bit in own], angle, place, True) for letters, own, angle in turns] + kept
+    return [inverse(step) for step in reversed(made)] if is_undoing(gate) else made
 
 
 def corrected_control(gate: ControlledGate, qubits: list[int], place: str) -> list[Step]:

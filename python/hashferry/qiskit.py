@@ -16,6 +16,7 @@ from hashferry._estimator import Estimator
 from hashferry._native import InputError, check_job
 from hashferry._notes import Conversion, is_converted_noise, note
 from hashferry._qasm import load
+from hashferry._qiskit_matrices import LIMITS_WEIGHT
 from hashferry._qiskit_noise import Model
 from hashferry._qiskit_parts import CLIFFORDS as CLIFFORDS
 from hashferry._qiskit_parts import Named, Noise, Rotation, Step, quarter_turns
@@ -72,7 +73,11 @@ def job(
     used = set(() if fields.get("initial_state") is None else fields["initial_state"])
     if preparation is not None:
         fields["preparation"] = prepared(preparation, circuit.num_qubits, known, used, model)
-    own = converted(circuit, known, used, model)
+    token = LIMITS_WEIGHT.set(fields.get("max_weight") is not None and fields.get("max_length") is None)
+    try:
+        own = converted(circuit, known, used, model)
+    finally:
+        LIMITS_WEIGHT.reset(token)
     # A factor of 0 is one, and False is none.
     if noise_factor is not None and (noise_factor or np.asarray(noise_factor).dtype != bool):
         tie_rates(own, len(point))

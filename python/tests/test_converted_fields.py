@@ -1,7 +1,6 @@
 """Each field of a converted job means what its caller meant, or is refused."""
 
 import json
-import pickle
 import re
 import subprocess
 import sys
@@ -204,17 +203,29 @@ def test_a_controlled_product_rotation_keeps_its_phase(label, annotated):
     assert evaluate(job(circuit, GENERIC)).value == pytest.approx(right)
 
 
-def test_a_multiplexer_whose_blocks_qiskit_has_merged_gives_qiskits_own_value():
+@pytest.mark.parametrize(
+    "is_noted",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="a known issue: Qiskit merges them as the gate is made"
+            ),
+        ),
+    ],
+)
+def test_a_multiplexer_keeps_blocks_that_are_nearly_equal_or_is_refused(is_noted, monkeypatch):
+    if not is_noted:
+        # So it is with a gate that was made before `hashferry.qiskit` was imported.
+        monkeypatch.setattr(library.UCGate, "_simplify", library.UCGate._simplify.__wrapped__)
     circuit = QuantumCircuit(2)
     circuit.x(1)
     circuit.append(library.UCGate([library.RYGate(angle).to_matrix() for angle in (1, 1 + 5e-6)]), [0, 1])
-    right = Statevector(circuit).expectation_value(Pauli("IZ")).real
-    assert evaluate(job(circuit, "IZ")).value == pytest.approx(right, abs=1e-12)
-
-
-def test_qiskit_keeps_no_trace_of_the_blocks_that_it_merges():
-    near, equal = (library.UCGate([library.RYGate(angle).to_matrix() for angle in (1, 1 + off)]) for off in (5e-6, 0))
-    assert pickle.dumps(near) == pickle.dumps(equal)
+    try:
+        assert evaluate(job(circuit.copy(), "IZ")).value == pytest.approx(np.cos(1 + 5e-6), abs=1e-9)
+    except InputError as error:
+        assert "differ by 2e-06; give it mux_simp=False" in str(error)
 
 
 def test_a_pauli_error_physical_qubits_and_a_matrix_on_two_targets_are_converted():

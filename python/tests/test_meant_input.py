@@ -184,6 +184,48 @@ def test_a_state_with_nearly_equal_amplitudes_is_the_one_that_is_prepared(state:
     assert value(job(wider, observable)) == exact(np.stack([np.eye(8)[0], state], 1).ravel() / np.sqrt(2), observable)
 
 
+def bell_curve(qubits: int, width: float) -> np.ndarray:
+    state = np.exp(-((np.arange(2**qubits) - 2 ** (qubits - 1)) ** 2) / (2 * width**2))
+    return state / np.linalg.norm(state)
+
+
+@pytest.mark.parametrize("state", [*noisy_states()[1:5], bell_curve(5, 2), bell_curve(6, 4), bell_curve(6, 30)])
+def test_on_any_qubits_a_preparation_is_as_near_to_qiskits_as_that_is_to_its_state(state: np.ndarray) -> None:
+    gate = StatePreparation(state)
+    count, miss = gate.num_qubits, np.linalg.norm(Statevector(gate.definition).data - state)
+    observable, used = SparsePauliOp(random_pauli_list(count, 10, seed=1, phase=False)) / 10, QuantumCircuit(count)
+    for qubit in range(count):
+        used.u(1 + qubit, 0.3, 0.2, qubit)
+    for circuit in (used.compose(gate), used.compose(gate.inverse())):
+        right = Statevector(circuit).expectation_value(observable).real
+        assert value(job(circuit, observable)) == pytest.approx(right, abs=2 * miss + 1e-11)
+
+
+def test_a_preparation_and_its_inverse_cancel_on_either_side_of_the_threshold(monkeypatch: pytest.MonkeyPatch) -> None:
+    for state in noisy_states()[:6]:
+        gate, zeros = StatePreparation(state), np.eye(8)[0]
+        ways = [(gate, zeros, state), (gate.inverse(), state, zeros)]
+        misses = [np.linalg.norm(Statevector(start).evolve(own.definition).data - end) for own, start, end in ways]
+        for threshold in (*misses, np.mean(misses)):
+            monkeypatch.setattr("hashferry._qiskit_steps.STATE_ERROR", threshold)
+            assert value(job(tangled().compose(gate).compose(gate.inverse()), OBSERVABLE)) == exact(tangled())
+
+
+def test_a_multiplexer_with_repeated_blocks_is_right_or_refused() -> None:
+    random, outcomes = np.random.default_rng(2), set()
+    for _ in range(20):
+        first = random_unitary(2, random).data
+        kinds = [first, expm(-1j * 10 ** random.uniform(-8, 0) * np.diag([1, -1])) @ first]
+        blocks = [kinds[int(number & random_bit > 0)] for random_bit in [random.integers(1, 4)] for number in range(4)]
+        try:
+            found = value(job(circuit_of(UCGate(blocks), first=range(3)), OBSERVABLE))
+        except InputError as error:
+            outcomes.add("merged" if "mux_simp=False" in str(error) else "is off by" in str(error))
+        else:
+            outcomes.add("right" if found == exact(block_diag(*blocks) @ np.ones(8) / np.sqrt(8)) else False)
+    assert {"right", "merged"} <= outcomes and False not in outcomes
+
+
 def test_an_isometry_or_a_multiplexer_is_right_or_refused() -> None:
     columns, blocks = random_unitary(8, seed=1).data[:, :2], [random_unitary(2, seed=seed).data for seed in range(4)]
     near = expm(-2e-6j * np.diag([1, -1])) @ blocks[0]

@@ -169,6 +169,9 @@ def test_a_root_is_the_principal_one(read, text, right):
         (3, "qubit[3] q; pow(1/2) @ x q;", "divides integers"),
         (3, "qubit[3] q; for int i in [0:2] { x q[i]; }", "loop is control flow"),
         (3, "qubit[3] q; rx(1, 2) q;", "takes 1 angles"),
+        (2, "qreg q[3]; gphase(0.3)\nx q[0];", ":3: this 'gphase' lacks"),
+        (2, "qreg q[3]; gphase((0.3)) q[0]\nrx(0.2) q[0];", "'gphase' lacks"),
+        (2, "qreg q[3]; gphase(0.3 rx(0.2) q;", "'gphase' lacks"),
         (2, "qreg q[3]; opaque sx a; gate own a { h a; } own q; sx q;", "'sx' on qubits"),
         (2, "qreg q[3]; opaque delay a, b; delay q[0], q[1];", "'delay' on qubits"),
     ],
@@ -176,6 +179,15 @@ def test_a_root_is_the_principal_one(read, text, right):
 def test_what_has_no_clear_meaning_is_named(read, version, text, words):
     with pytest.raises(hashferry.InputError, match=words):
         job(read(HEADS[version] + text), "ZZZ")
+
+
+@pytest.mark.parametrize(
+    "angle", ["t + 1", "1 - t", "2 * t - 3 * (s + 1)", "t * s", "1 / t", "-(t / s)", "t" + " + 1" * 40]
+)
+def test_the_angles_of_a_gate_are_plain_numbers(read, angle):
+    text = f"gate own(t, s) a {{ rx({angle}) a; }} qubit[4] q; own(0.4, 1.5) q[0];"
+    right = turn(X)(eval(angle, {"t": 0.4, "s": 1.5}))
+    assert_is(gates(read(HEADS[3] + text)), [], product([(right, [0])], QUBITS))
 
 
 def test_a_root_within_a_gate_and_many_controls_are_converted(read):

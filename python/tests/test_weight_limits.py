@@ -109,6 +109,41 @@ def test_a_small_gate_keeps_what_its_matrix_keeps(value: Callable, tmp_path: Pat
     assert wrong == []
 
 
+def swapping_gates() -> Iterator[Operation]:
+    """Each takes a Z to the other qubit."""
+    random, swap = np.random.default_rng(3), lib.SwapGate().to_matrix()
+    phases = [
+        [1, 1j, 1j, 1],
+        [1, 1, 1, -1],
+        [1, -1j, -1j, np.exp(-1j * np.pi / 6)],
+        *np.exp(7j * random.random((5, 4))),
+    ]
+    yield from (lib.UnitaryGate(swap @ np.diag(own)) for own in phases)
+    yield from (lib.XXPlusYYGate(np.pi), lib.XXPlusYYGate(np.pi, 0.4), lib.XXMinusYYGate(np.pi))
+    yield lib.UnitaryGate(np.kron(lib.XGate(), np.eye(2)) @ lib.iSwapGate().to_matrix())
+
+
+def after_turns(gate: Operation) -> tuple[QuantumCircuit, SparsePauliOp, object]:
+    circuit, observable = QuantumCircuit(4), SparsePauliOp("ZIZI")
+    for qubit in range(4):
+        circuit.ry(0.5 + 0.12 * qubit, qubit)
+    circuit.append(gate, [0, 1])
+    circuit.append(gate, [2, 3])
+    return circuit, observable, pytest.approx(Statevector(circuit).expectation_value(observable).real, abs=1e-12)
+
+
+def test_a_gate_that_swaps_loses_no_string_halfway(value: Callable) -> None:
+    for circuit, observable, right in map(after_turns, swapping_gates()):
+        assert value(circuit, observable) == right, circuit.data[-1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: the converter was not told of the limit")
+def test_nor_does_it_under_a_limit_that_is_added_later() -> None:
+    circuit, observable, right = after_turns(next(swapping_gates()))
+    with hashferry.PauliJob(job(circuit, observable, absorb=False, errors=False) | {"max_weight": 2}, 1) as running:
+        assert running.evaluate().value == right
+
+
 def large_gates(random: Random) -> Iterator[Operation]:
     """None is one of Qiskit's Clifford gates."""
     for gate in STANDARD:
