@@ -50,6 +50,8 @@ pub(super) struct Gate {
     pub has_shown_layers: Flag,
     /// A build that runs again has listed the layers, and may have found more the first time.
     pub has_shown_too_few_layers: Flag,
+    /// An earlier release made the build that runs again, and kept no record of what that could read.
+    pub is_build_unrecorded: Flag,
     /// Parts that were declared with fewer steps under way lie outside the innermost build.
     build_depth: AtomicUsize,
     /// The parts are those of a checkpoint that is still to come, so they may hold any change already.
@@ -209,11 +211,14 @@ impl Access {
         if !self.is_stale.get() {
             return Ok(());
         }
-        let reason = format!(
-            "a `build` reads {:?}, which is not known to be as it was then (if 94b79f1 or an earlier release ran that \
-             build, and you know that nothing it reads has changed, launch with {TRUST_BUILDS}=1)",
-            self.name
-        );
+        let name = &self.name;
+        let reason = match self.gate.is_build_unrecorded.get() {
+            true => format!(
+                "a `build` reads {name:?}, and the earlier release that ran it kept no record of that (if you know that \
+                 nothing it reads has changed, launch with {TRUST_BUILDS}=1)"
+            ),
+            false => format!("a `build` reads {name:?}, which has been changed or freed since"),
+        };
         Err(self.gate.end_job(cannot_move("the layers", &reason)))
     }
 }

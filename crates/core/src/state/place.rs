@@ -42,13 +42,16 @@ struct Done {
     /// A commit holds it apart, too.
     #[serde(skip)]
     result_type: ResultType,
+    /// It is a build that has left nothing, so a resized run skips it like any other section.
+    #[serde(skip)]
+    is_spent: bool,
 }
 
 impl Done {
     /// A single step with no result.
     fn new_step() -> Self {
         let (section, (result, inputs, other_results, result_type)) = (Section::Once, Default::default());
-        Self { section, result, layers: 0..0, sources: 0, inputs, other_results, result_type }
+        Self { section, result, layers: 0..0, sources: 0, inputs, other_results, result_type, is_spent: false }
     }
 }
 
@@ -111,6 +114,26 @@ impl Bookmark {
     pub fn set_result_types(&mut self, types: Vec<ResultType>, fields: Vec<Fields>) {
         self.done().zip(types).for_each(|(done, result_type)| done.result_type = result_type);
         self.done().zip(fields).for_each(|(done, fields)| done.result_type.fields = fields);
+    }
+
+    /// For each finished build, whether it has a result here.
+    pub fn results_of_builds(&mut self) -> Vec<bool> {
+        self.done().filter(|done| done.section == Section::Build).map(|done| !done.result.is_empty()).collect()
+    }
+
+    /// Marks the last builds, as far back as their layers are all gone and no rank has had a result of them. A result
+    /// may depend on P, and a later build may have replayed those layers.
+    pub fn note_spent_builds(&mut self, has_result: &[u8], is_retained: impl Fn(u64) -> bool) {
+        if self.levels.iter().flat_map(|level| &level.running).any(|running| running.section == Section::Build) {
+            return;
+        }
+        let builds = Vec::from_iter(self.done().filter(|done| done.section == Section::Build));
+        for (done, &has_result) in builds.into_iter().zip(has_result).rev() {
+            if has_result != 0 || done.layers.is_empty() || done.layers.clone().any(&is_retained) {
+                return;
+            }
+            (done.is_spent, done.inputs) = (true, Inputs::Digests(Vec::new()));
+        }
     }
 
     /// Without what may differ between ranks.
@@ -287,7 +310,7 @@ impl Place {
                  if a port has added a step, mark it as new, and {SEE_PORTING}"
             );
             match (done, &goal.running) {
-                (Some(done), _) if self.is_resized && section == Section::Build => {
+                (Some(done), _) if self.is_resized && section == Section::Build && !done.is_spent => {
                     (self.rebuilding, old_first_layer) = (Some(depth), Some(done.layers.start));
                 }
                 (Some(done), _) => running.skipped = Some(done.clone()),
@@ -342,7 +365,9 @@ impl Place {
         let Running { section, first_layer, skipped, owes_safe_point, .. } =
             level.running.take().expect("its step has ended");
         let (layers, (other_results, result_type)) = (first_layer..next_layer, Default::default());
-        let done = skipped.unwrap_or(Done { section, result, layers, sources, inputs, other_results, result_type });
+        let is_spent = false;
+        let done =
+            skipped.unwrap_or(Done { section, result, layers, sources, inputs, other_results, result_type, is_spent });
         let result = done.result.clone();
         level.done.push(done);
         if let (Some(_), Some(target)) = (self.rebuilding.take_if(|rebuilding| *rebuilding == depth), &self.target) {

@@ -82,7 +82,7 @@ pub(super) struct UnfinishedResize {
 
 /// What a solver that catches up after a resize must arrive with.
 pub(super) struct Rebuilds {
-    handles: Handles,
+    pub handles: Handles,
     radix: u32,
 }
 
@@ -119,6 +119,10 @@ impl Parts {
 pub(super) fn prepare_rebuild(world: &mut World, first: Layer) -> Result<()> {
     world.state.check_no_built_layer_was_dropped(&world.layers.arena)?;
     world.state.parts.live().for_each(|part| part.access.is_stale.raise());
+    let build = world.state.place.build_inputs().count();
+    let are_unrecorded = read_old_ranks(world, |old| Ok(matches!(inputs_of_build(old, build)?, Inputs::Unrecorded)))?;
+    let is_unrecorded = world.rounds.is_so_on_any_rank(are_unrecorded.iter().any(|&(_, is_so)| is_so))?;
+    world.state.gate.is_build_unrecorded.set(is_unrecorded);
     for part in common_parts(world)? {
         let table = part.access.table().and_then(Weak::upgrade);
         if table.is_none_or(|table| !table.access.is_stale.get()) && !has_changed_since_build(world, &part)? {
@@ -130,11 +134,15 @@ pub(super) fn prepare_rebuild(world: &mut World, first: Layer) -> Result<()> {
     Ok(())
 }
 
+fn inputs_of_build(saved: &mut Saved<'_>, build: usize) -> Result<Inputs> {
+    Ok(saved_inputs(saved)?.into_iter().nth(build).unwrap_or_default())
+}
+
 /// Whether any old rank's commit has something else than the next build found.
 fn has_changed_since_build(world: &mut World, held: &AnyPart) -> Result<bool> {
     let (build, name, part) = (world.state.place.build_inputs().count(), &held.access.name, held.read()?);
     let regions = Save::of(|save| part.save(name, save)).names();
-    let are_same = read_old_ranks(world, |old| match saved_inputs(old)?.into_iter().nth(build).unwrap_or_default() {
+    let are_same = read_old_ranks(world, |old| match inputs_of_build(old, build)? {
         Inputs::Unrecorded => Ok(std::env::var_os(TRUST_BUILDS).is_some_and(|value| value == "1")),
         Inputs::Digests(found) => {
             let digests = regions.iter().map(|region| saved_digest(old, region)).collect::<Result<Vec<_>>>()?;

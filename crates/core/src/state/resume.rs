@@ -95,12 +95,17 @@ fn head_for_commit(world: &mut World) -> Result<()> {
     let is_resized = world.inherited_size().is_some();
     if is_resized {
         goal = agreed(world, PLACE_REGION, read_goal, |goal| serialised(&goal.bookmark.clone().bare()))?;
+        let mut has_result = vec![0; goal.bookmark.results_of_builds().len()];
         goal.bookmark.parts = names_of_all_old_ranks(world, |old| {
             let mut other = read_goal(old)?.bookmark;
+            has_result.iter_mut().zip(other.results_of_builds()).for_each(|(any, own)| *any |= u8::from(own));
             goal.bookmark.note_other_results(&mut other);
             Ok(other.parts)
         })?;
-        world.state.rebuilds = Some(Rebuilds::new(world)?);
+        let rebuilds = Rebuilds::new(world)?;
+        world.all_reduce(&mut has_result, u8::max)?;
+        goal.bookmark.note_spent_builds(&has_result, |handle| rebuilds.handles.has(Layer(handle)));
+        world.state.rebuilds = Some(rebuilds);
     } else if world.is_resumed() {
         goal = read_goal(&mut world.saved())?;
         goal.bookmark.set_build_inputs(saved_inputs(&mut world.saved())?);
