@@ -64,7 +64,10 @@ impl hf_region {
             HF_KEPT => _ = save.map(|save| save.keep(name)),
             HF_SHELF => {
                 let shelf = one(self.data.cast::<hf_shelf>(), "data")?.kept.undeclared("shelf")?;
-                _ = save.map(|save| shelf.save(name, save));
+                if let Some(save) = save {
+                    shelf.save(name, save);
+                    save.note_fields(name, types.of_region_if_named(name));
+                }
             }
             HF_PAIRING => {
                 let pairing = one(self.data.cast::<hf_pairing>(), "data")?.kept.undeclared("pairing")?;

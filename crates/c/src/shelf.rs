@@ -66,7 +66,9 @@ pub unsafe extern "C" fn hf_shelf_restore(
 ) -> hf_status {
     enter(world, |state| {
         let shelf = one_mut(shelf, "shelf")?.kept.undeclared_mut("shelf")?;
-        shelf.restore(text(name, "name")?, &mut state.idle()?.saved())
+        let name = text(name, "name")?;
+        state.check_region(name, None)?;
+        shelf.restore(name, &mut state.idle()?.saved())
     })
 }
 

@@ -130,7 +130,7 @@ impl Types {
     }
 
     fn digest_of_word(&self, word: &str) -> Result<u64> {
-        let is_fixed = NUMBERS.contains(&word) || word.starts_with("hf_");
+        let is_fixed = NUMBERS.contains(&word) || is_a_type_of_the_library(word);
         self.digests.get(word).copied().or(is_fixed.then_some(0)).ok_or_else(|| {
             Error::Usage(format!(
                 "a commit could not tell when the type `{word}` is edited; define it with HF_TYPE, and call \
@@ -138,6 +138,11 @@ impl Types {
             ))
         })
     }
+}
+
+/// A solver's own type may start with the library's prefix too, so only the header can tell.
+fn is_a_type_of_the_library(word: &str) -> bool {
+    word.starts_with("hf_") && include_str!("../include/hashferry.h").contains(&format!(" {word};\n"))
 }
 
 /// Names, numbers and single marks.
@@ -288,11 +293,12 @@ mod tests {
         for unknown in [
             "real",
             "real[2]",
+            "struct { hf_stats stats; hf_real x; }",
             "struct { __attribute__((aligned(16))) real x; }",
             "struct { int n; struct { real x; } at; }",
             "struct { struct real x; }",
         ] {
-            assert!(digest("double", unknown).unwrap_err().to_string().contains("`real`"), "{unknown}");
+            assert!(digest("double", unknown).unwrap_err().to_string().contains("real`"), "{unknown}");
         }
     }
 }

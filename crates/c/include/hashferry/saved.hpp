@@ -253,7 +253,7 @@ private:
     static std::string describe_enum() {
         const std::string text = constants<T>(), path = full_name(typeid(T));
         // One that HF_MEMBERS has declared again is in that text.
-        const bool is_fixed = is_a_librarys(path) || path.starts_with("hf_") || path.find("::hf_plain::") != path.npos;
+        const bool is_fixed = is_a_librarys(path) || path.find("::hf_plain::") != path.npos;
         refuse_unless(is_fixed || !text.empty(), "the constants of " + name() + " change places",
                       "list them with HF_ENUM(...)");
         return before_edit<T>(text);

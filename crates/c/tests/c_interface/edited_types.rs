@@ -45,6 +45,16 @@ fn an_edited_struct_does_not_read_its_old_bytes() {
 }
 
 #[test]
+fn nor_does_a_named_struct_on_a_shelf() {
+    assert_edit_is_refused(&IN_C, "shelf");
+    let folder = tempfile::tempdir().unwrap();
+    let launch = |edit: usize| launch_as_solver(&IN_C[edit], folder.path(), "-n 2 --dir state", "own shelf");
+    succeed(&mut launch(0));
+    assert!(fail(&mut launch(1)).1.contains("was saved with other fields"));
+    succeed(&mut launch(0));
+}
+
+#[test]
 fn nor_does_a_type_within_a_class() {
     ["within a class", "alias in a class"].into_iter().for_each(|way| assert_edit_is_refused(&IN_CPP, way));
 }

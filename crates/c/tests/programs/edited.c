@@ -54,9 +54,18 @@ static void with_own_numbers(search* state) {
     check(hf_commit(world, &(hf_region){"search", state, sizeof *state, HF_ARRAY_OF(HF_U64)}, 1, NULL, NULL));
 }
 
+static void with_own_shelf(void) {
+    hf_shelf* shelf;
+    check(hf_name_region(world, "searches", "search")), check(hf_shelf_new(world, HF_U64, &shelf));
+    check(hf_shelf_restore(world, "searches", shelf));
+    check(hf_commit(world, &(hf_region){"searches", shelf, 0, HF_SHELF}, 1, NULL, NULL));
+    hf_shelf_free(shelf);
+}
+
 static void with_steps(const char* way, search* state) {
     hf_keys* keys;
     hf_array* array = NULL;
+    hf_shelf* shelf = NULL;
     check(hf_keys_declare(world, "keys", 1, NULL, &keys));
     name_type();
     if (!strcmp(way, "lengths")) {
@@ -68,10 +77,11 @@ static void with_steps(const char* way, search* state) {
     if (!strcmp(way, "variable")) check(hf_variable_shared(world, "search", HF_U8, sizeof *state, NULL, &array));
     if (!strcmp(way, "numbers")) check(hf_variable_shared(world, "search", HF_U64, 3, NULL, &array));
     if (!strcmp(way, "array")) check(hf_array_declare(world, "search", HF_U8, &array));
+    if (!strcmp(way, "shelf")) check(hf_shelf_declare(world, "searches", HF_U64, &shelf));
     if (!strcmp(way, "once")) check(hf_once(world, leave_zeros, NULL, state, sizeof *state));
     if (!strcmp(way, "loop")) check(hf_steps(world, 2, stop, NULL, state, sizeof *state));
     check(hf_checkpoint(world));
-    hf_array_free(array), hf_keys_free(keys);
+    hf_shelf_free(shelf), hf_array_free(array), hf_keys_free(keys);
 }
 
 int main(int count, char** arguments) {
@@ -84,6 +94,7 @@ int main(int count, char** arguments) {
     if (!strcmp(arguments[1], "own")) with_own_place(&state, false);
     else if (!strcmp(arguments[1], "own and late")) with_own_place(&state, true);
     else if (!strcmp(arguments[1], "own numbers")) with_own_numbers(&state);
+    else if (!strcmp(arguments[1], "own shelf")) with_own_shelf();
     else with_steps(arguments[1], &state);
     return hf_finish(world) != HF_OK;
 }
