@@ -75,11 +75,6 @@ def test_one_with_no_layer_is_empty_only_until_it_is_started(kind: str, stages: 
         assert (resized.returncode, is_refused) == ((2, True) if stage else (0, False)), resized.stderr
 
 
-def test_the_example_resumes_from_its_build() -> None:
-    rehearsed = command("test-resume", "-n", 2, "--every", 9, "--", sys.executable, EXAMPLE, 3, 2, 0.3, 0.6, 1e-3, 2)
-    assert rehearsed.stdout.startswith("the result is the same"), rehearsed.stderr
-
-
 @pytest.mark.parametrize("way", ["own", "declared"])
 def test_a_kernel_gives_what_it_does_on_a_tape_and_resumes(way: str) -> None:
     solver = [SOLVERS / "kernel_pairing.py", way]

@@ -41,6 +41,22 @@ fn the_port_gives_the_answer_of_the_dense_solver() {
     assert_eq!(answer(&succeed(mpirun(4, &BUILT.join("walks-mpi")).args(sizes))), expected);
 }
 
+/// The other examples pass `test-resume` in tests of their own.
+#[test]
+fn the_examples_of_heat_and_of_walks_pass_test_resume() {
+    let (in_cpp, folder, sizes) = (&crate::in_cpp::BUILT, tempfile::tempdir().unwrap(), "2000 6 2");
+    for (program, every, arguments) in [
+        (crate::declared::HEAT.clone(), 41, ""),
+        (in_cpp.join("heat"), 41, ""),
+        (BUILT.join("walks"), 2, sizes),
+        (in_cpp.join("walks"), 2, sizes),
+    ] {
+        let mut job = launch(&format!("test-resume -n 2 --every {every}"), folder.path(), &program);
+        let said = succeed(job.args(arguments.split_whitespace()));
+        assert!(said.starts_with("the result is the same") && !said.contains(" 0 restarts"), "{program:?}: {said}");
+    }
+}
+
 #[test]
 fn peak_memory_falls_at_every_doubling() {
     let peak = |processes| {

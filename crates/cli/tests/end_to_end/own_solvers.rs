@@ -48,6 +48,26 @@ fn the_first_solver_has_at_most_forty_lines_and_is_right() {
 }
 
 #[test]
+fn every_example_passes_test_resume() {
+    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../hashferry/examples");
+    for source in std::fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path()) {
+        let name = source.file_stem().unwrap().to_str().unwrap();
+        let (every, arguments) = match name {
+            "collatz" => (40, ""),
+            "heat" => (401, ""),
+            "kicked_ring" => (101, ""),
+            "own_pairs" => (7, "3 2 0.3 0.6 1e-3 2"),
+            "pagerank" => (7, "500 10"),
+            "window" => (3, "12"),
+            _ => panic!("the example {name} needs arguments here"),
+        };
+        let words = format!("test-resume -n 2 --every {every} -- {} {arguments}", example(name));
+        let said = Scratch::new().run(words.trim_end()).expect(0, &[]).stdout;
+        assert!(said.starts_with("the result is the same") && !said.contains(" 0 restarts"), "{name}: {said}");
+    }
+}
+
+#[test]
 fn the_tutorials_solver_keeps_its_bits_through_a_kill() {
     let (scratch, heat) = (Scratch::new(), example("heat"));
     let expected = printed(scratch.run(&format!("run -n 3 -- {heat}")));
