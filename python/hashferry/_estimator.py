@@ -3,14 +3,10 @@
 import functools
 import hashlib
 import inspect
-import itertools
 import math
-import os
-import threading
 import uuid
 import warnings
 from collections.abc import Iterable
-from contextlib import AbstractContextManager
 from pathlib import Path
 from typing import Any
 
@@ -24,6 +20,7 @@ from qiskit.providers import JobStatus
 from qiskit.quantum_info import PauliList, SparseObservable, SparsePauliOp
 
 import hashferry.qiskit
+from hashferry._copies import HasOwnRanks, in_free_folder
 from hashferry._driver import PauliJob, PauliResult, job_text
 from hashferry._native import AccuracyWarning, InputError
 from hashferry._notes import without_notes
@@ -54,7 +51,7 @@ class SilentJob(PauliJob):
         return self._launcher.process.poll() is not None
 
 
-class Estimator(BaseEstimatorV2):  # type: ignore[misc]
+class Estimator(HasOwnRanks, BaseEstimatorV2):  # type: ignore[misc]
     """Expectations by Pauli propagation, for code that was written for any other `BaseEstimatorV2`.
 
     `fields` are a job's cut-offs, such as `min_coefficient`, and the options of `PauliJob`, such as `memory`. Each
@@ -71,28 +68,17 @@ class Estimator(BaseEstimatorV2):  # type: ignore[misc]
             raise InputError(f"an Estimator takes no {min(unknown)!r}; it takes {', '.join(FIELDS + OPTIONS)}")
         self._options = {name: fields.pop(name) for name in OPTIONS if name in fields}
         fields.setdefault("estimate", fields.get("errors") is not False)
-        self._processes, self._fields, self._lock = processes, fields, threading.RLock()
+        HasOwnRanks.__init__(self)
+        self._processes, self._fields = processes, fields
         self._job: SilentJob | None = None
-        self._job_text, self._owner = "", os.getpid()
+        self._job_text = ""
         self.default_precision = default_precision
-
-    def __getstate__(self) -> dict[str, Any]:
-        """Algorithms copy their estimator, and models are saved with theirs."""
-        return {**vars(self), "_lock": None, "_job": None}
-
-    def __setstate__(self, state: dict[str, Any]) -> None:
-        self.__dict__.update(state, _lock=threading.RLock(), _owner=os.getpid())
-
-    def _own_lock(self) -> AbstractContextManager[object]:
-        """A forked process has a copy too, which leaves the job and the lock to its parent."""
-        if self._owner != os.getpid():
-            self.__setstate__(self.__getstate__())
-        return self._lock
 
     @property
     def pid(self) -> int | None:
         """The launcher's process id, while the ranks run."""
-        return None if self._job is None or self._owner != os.getpid() else self._job.pid
+        self._leave_parents_job()
+        return None if self._job is None else self._job.pid
 
     def run(self, pubs: Iterable[EstimatorPubLike], *, precision: float | None = None) -> "FinishedJob":
         """Returns once all values are known, so that Ctrl-C and warnings reach the caller."""
@@ -186,18 +172,10 @@ class Estimator(BaseEstimatorV2):  # type: ignore[misc]
         return self._job
 
     def _launched(self, fields: Entry, text: str) -> SilentJob:
-        """A copy may be running the same job. This one needs nothing of that folder, so the next name will do."""
         if (folder := self._options.get("dir")) is None:
             return SilentJob(fields, self._processes, **self._options)
-        name = f"job-{hashlib.sha256(text.encode()).hexdigest()[:16]}"
-        for taken in itertools.count():
-            own = Path(folder, f"{name}-{taken}" if taken else name)
-            try:
-                return SilentJob(fields, self._processes, **{**self._options, "dir": own})
-            except hashferry.Error as error:
-                if own.name not in str(error) or "is in use by another launch" not in str(error):
-                    raise
-        raise AssertionError("a count has no end")
+        folder = Path(folder, f"job-{hashlib.sha256(text.encode()).hexdigest()[:16]}")
+        return in_free_folder(folder, lambda own: SilentJob(fields, self._processes, **{**self._options, "dir": own}))
 
     def close(self) -> None:
         """Ends the ranks. A later `run` starts new ones."""

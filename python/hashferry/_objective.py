@@ -3,7 +3,6 @@
 import hashlib
 import json
 import os
-import threading
 import warnings
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from pathlib import Path
@@ -14,6 +13,7 @@ from numpy.typing import ArrayLike
 
 from hashferry._angles import Angles
 from hashferry._builds import LIMITS, MovingJob, sample_of
+from hashferry._copies import HasOwnRanks, in_free_folder
 from hashferry._descent import Sample, Vector
 from hashferry._driver import (
     MOST_GROWTH,
@@ -39,7 +39,7 @@ SPARE_PARAMETERS = 1024
 MOST_QUBITS = 1024
 
 
-class Objective:
+class Objective(HasOwnRanks):
     """The value and the gradient of a `pauli` job at any point, however far from the last.
 
     Where a point has strayed, it answers with a new build. So it can be given to any optimiser, as in
@@ -49,6 +49,7 @@ class Objective:
     and as the point moves on, and gives an `AccuracyWarning` for each kind of doubt that a `PauliJob` would have.
 
     The arguments are those of `PauliJob`. With a `dir`, each of its launches has a folder there. Threads take turns.
+    A copy, as in an optimiser's workers, starts ranks of its own at its first call.
     The `noise_factor` of a converted job has a slope of 0 here, and only `evaluate` takes another one.
     On several hosts it runs the job as it is, since the others have that, and so takes no further gates.
     """
@@ -69,7 +70,8 @@ class Objective:
         self.builds = 0
         self._own_point = self._point
         # A point needs its build until it has been answered.
-        self._lock = threading.RLock()
+        super().__init__()
+        self._is_closed = self._is_copy = False
         self._last: Sample | None = None
         self._job: MovingJob | None = None
         self._angles, self._told_doubts = Angles(self._fields), set[str]()
@@ -80,6 +82,11 @@ class Objective:
         self._has_own_gates = True
         self._start(self._fields["gates"], self._built_at)
         self._note_build_for(self._point)
+
+    def __getstate__(self) -> dict[str, Any]:
+        """A copy has no build, and makes one when it needs it."""
+        lacks_build = {"_built_for": None, "_last": None, "_judged": None, "_has_own_gates": False}
+        return {**super().__getstate__(), **lacks_build, "_is_copy": True}
 
     @property
     def parameters(self) -> Vector:
@@ -94,11 +101,12 @@ class Objective:
     @property
     def pid(self) -> int:
         """The launcher's process id."""
+        self._leave_parents_job()
         return self._running().pid
 
     def __call__(self, parameters: ArrayLike) -> tuple[float, Vector]:
         """The value at a point, and its gradient."""
-        with self._lock:
+        with self._own_lock():
             point = self._checked(parameters)
             held = self._held_places(point)
             if self._last is None or not np.array_equal(point, self._last.point):
@@ -122,7 +130,7 @@ class Objective:
 
     def evaluate(self, parameters: ArrayLike | None = None) -> PauliResult:
         """All that a build at this point gives there, the errors too. By default that is the latest point."""
-        with self._lock:
+        with self._own_lock():
             point = self._checked(self._point if parameters is None else parameters)
             if not (self._has_own_gates and np.array_equal(point, self._built_at)):
                 self._build(self._fields["gates"], point)
@@ -171,7 +179,7 @@ class Objective:
 
         Each G is a list of terms, like the job's observable. The point is the latest unless given.
         """
-        with self._lock:
+        with self._own_lock():
             point, pool = self._checked(self._point if parameters is None else parameters), list(pool)
             gates = [gate for number, own in enumerate(pool, len(point)) for gate in self._rotations(own, number)]
             self._build(self._joined(gates, at), np.append(self._angles.beside(point), np.zeros(len(pool))))
@@ -188,7 +196,7 @@ class Objective:
         generator = list(generator)
         if clash := first_clash([{"pauli": string} for string in self._strings(terms_of(generator))]):
             raise BadCallError(f"the generator's strings {clash} do not commute; add it in several steps")
-        with self._lock:
+        with self._own_lock():
             gates, point = self._joined(self._rotations(generator, len(self._point)), at), np.append(self._point, 0.0)
             self._build(gates, np.append(self._angles.beside(self._point), 0.0))
             self._fields["gates"], self._point = gates, point
@@ -243,11 +251,13 @@ class Objective:
         self._built_for = point if np.array_equal(self._built_at, self._angles.beside(point)) else None
 
     def _build(self, gates: list[Entry], point: Vector) -> None:
-        """On the same ranks, unless they have no room for so many parameters, or take no gates."""
+        """On the same ranks, unless there are none, or they have no room for so many parameters, or take no gates."""
+        if self._is_closed:
+            raise UsageError("the objective is closed")
         self._built_for = self._last = self._judged = None
         self._built_at, self._has_own_gates = point, False
         other = {} if gates is self._launched_gates else {"gates": gates, "absorb": bool(self._fields.get("absorb"))}
-        if len(point) > self._room or (other and not self._takes_gates):
+        if self._job is None or len(point) > self._room or (other and not self._takes_gates):
             return self._start(gates, point)
         self._running().build({"build": self._padded(point).tolist(), **other})
         self.builds += 1
@@ -259,9 +269,11 @@ class Objective:
                 fields_of({**self._fields, "gates": gates, "parameters": point})
             except InputError as error:
                 raise BadCallError(str(error)) from None
-        self.close()
+        self._end_job()
         self._launched_gates = gates
         if self._shared_job is not None:
+            if self._is_copy:
+                raise UsageError("an `Objective` on several hosts cannot be copied, since the others run only one job")
             self._room, self._job = len(point), MovingJob(self._shared_job, self._processes, **self._options)
             self.builds += 1
             return
@@ -269,15 +281,22 @@ class Objective:
         # Without the errors there would be no growth. No call then asks for more than that.
         fields = {**self._fields, "gates": gates, "parameters": self._padded(point), "errors": True}
         fields["takes_gates"] = self._takes_gates
-        options = dict(self._options)
-        if options.get("dir") is not None:
-            options["dir"] = Path(options["dir"], f"job-{hashlib.sha256(job_text(fields).encode()).hexdigest()[:16]}")
-        self._job = MovingJob(fields, self._processes, **options)
+        self._job = self._launched(fields)
         self.builds += 1
+
+    def _launched(self, fields: Entry) -> MovingJob:
+        def launch(folder: Path | None) -> MovingJob:
+            return MovingJob(fields, self._processes, **{**self._options, "dir": folder})
+
+        if self._options.get("dir") is None:
+            return launch(None)
+        folder = Path(self._options["dir"], f"job-{hashlib.sha256(job_text(fields).encode()).hexdigest()[:16]}")
+        # The original resumes its folder, so it must not pass over one that is in use.
+        return in_free_folder(folder, launch) if self._is_copy else launch(folder)
 
     def _running(self) -> MovingJob:
         if self._job is None:
-            raise UsageError("the objective is closed")
+            raise UsageError("the objective is closed" if self._is_closed else "its ranks start at its next call")
         return self._job
 
     def _sample(self, point: Vector) -> Sample:
@@ -329,6 +348,10 @@ class Objective:
 
     def close(self) -> None:
         """Ends the ranks."""
+        self._is_closed = True
+        self._end_job()
+
+    def _end_job(self) -> None:
         job, self._job = self._job, None
         if job is not None:
             job.close()

@@ -1,6 +1,8 @@
 """`hashferry.Objective`, held against state vectors."""
 
+import copy
 import json
+import multiprocessing
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
@@ -174,3 +176,40 @@ def test_mistakes_are_named_and_change_nothing(tmp_path) -> None:
         with pytest.raises(ValueError, match="shape"):
             energy([0.0])
         assert energy.value(job["parameters"]) == before
+
+
+@pytest.mark.filterwarnings("ignore:.*fork")
+def test_a_copy_and_a_worker_start_ranks_of_their_own(tmp_path) -> None:
+    job, forking = chain(3, 1), multiprocessing.get_context("fork")
+    points = [np.array(job["parameters"]) + shift for shift in (0, 0.3)]
+    right = pytest.approx([exact_value(job, point) for point in points], abs=1e-12)
+
+    def check() -> None:
+        assert list(map(energy.value, points)) == right
+
+    with hashferry.Objective(job, 1, dir=tmp_path) as energy:
+        first = energy.pid
+        with copy.deepcopy(energy) as twin:
+            assert list(map(twin.value, points)) == right and twin.pid != first
+        with forking.Pool(1) as pool:
+            assert pool.map(energy.value, points, chunksize=2) == right
+        (child := forking.Process(target=check)).start()
+        child.join()
+        check()
+        assert (child.exitcode, energy.pid) == (0, first)
+    with pytest.raises(hashferry.UsageError, match="is closed"):
+        copy.deepcopy(energy).evaluate()
+
+
+@pytest.mark.parametrize("failure", [KeyboardInterrupt, hashferry.BudgetError])
+def test_it_outlasts_a_launch_that_fails(failure: type[BaseException], monkeypatch: pytest.MonkeyPatch) -> None:
+    def fail(*_: object, **__: object) -> None:
+        raise failure
+
+    job = chain(3, 1)
+    with hashferry.Objective(job, 1) as energy:
+        with monkeypatch.context() as changed, pytest.raises(failure):
+            changed.setattr("hashferry._objective.MovingJob", fail)
+            # It has no room for so many, and so launches again.
+            energy.pool_slopes([generator("X0")] * 1100, at="end")
+        assert energy.value(job["parameters"]) == pytest.approx(exact_value(job, job["parameters"]), abs=1e-12)

@@ -7,7 +7,7 @@ import pytest
 
 from support import ROOT, command
 
-SOLVERS = sorted(path for path in (ROOT / "examples/python").iterdir() if path.is_file() and "hashferry.join(" in path.read_text())
+SOLVERS = sorted(path for path in ROOT.glob("examples/python/*.py") if "hashferry.join(" in path.read_text())
 # The safe points between two restarts, and the arguments.
 RUNS: dict[str, tuple[int, list[object]]] = {
     "diffusion": (67, []),
