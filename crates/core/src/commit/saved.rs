@@ -115,7 +115,7 @@ impl Saved<'_> {
         Ok(Some(bytes))
     }
 
-    pub(super) fn regions(&self) -> &[(String, Stored)] {
+    fn regions(&self) -> &[(String, Stored)] {
         match &self.source {
             Source::Own => &self.commits.regions.0,
             Source::OldRank { regions, .. } => &regions.0,

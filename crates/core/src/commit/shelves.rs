@@ -51,14 +51,12 @@ impl SolverShelf {
     }
 }
 
-impl Saved<'_> {
-    /// The name of a solver's shelf that holds arrays. Only a solver's has a region of its bare name, for its element.
-    pub(super) fn filled_shelf(&self) -> Option<String> {
-        let names = || self.regions().iter().map(|(stream, _)| region_name(stream));
-        let is_filled = |name: &&str| self.stream_len(&region_stream(&format!("index of {name}"))) > 0;
-        let mut filled = names().filter_map(|name| name.strip_prefix(STREAM_OF)).filter(is_filled);
-        filled.find(|shelf| names().any(|name| name == *shelf)).map(str::to_owned)
-    }
+/// The name of a solver's shelf with arrays, among the streams of a commit that are not empty. Only a solver's shelf has
+/// a region of its bare name, which names its element.
+fn filled_shelf(streams: &[(String, u64)]) -> Option<&str> {
+    let has = |region: &str| streams.iter().any(|(stream, _)| *stream == region_stream(region));
+    let mut shelves = streams.iter().filter_map(|(stream, _)| region_name(stream).strip_prefix(STREAM_OF));
+    shelves.find(|name| has(name) && has(&format!("index of {name}")))
 }
 
 impl Save<'_> {
@@ -79,11 +77,8 @@ impl Commits {
     /// No call reads an old rank's shelf, so a solver that goes on after a resize would lose it. Declared shelves
     /// refuse for themselves. All ranks must call it.
     pub(crate) fn check_no_shelf_is_lost(&mut self, rounds: &mut Rounds) -> Result<()> {
-        let Some(old_size) = self.inherited_size().filter(|_| !self.has_steps) else { return Ok(()) };
-        let mut filled = None;
-        for old_rank in self.inherited_ranks() {
-            filled = filled.or(self.inherited(old_rank)?.filled_shelf());
-        }
+        let Some((old_size, shares)) = self.inherited.as_ref().filter(|_| !self.has_steps) else { return Ok(()) };
+        let filled = shares.iter().find_map(|(_, share)| filled_shelf(&share.streams)).map(str::to_owned);
         let accepts_loss = self.agent.as_ref().is_some_and(|agent| agent.accepts_loss);
         let mut first = [filled.as_ref().map_or(u32::MAX, |_| self.rank), u32::from(!accepts_loss)];
         rounds.all_reduce(&mut first, u32::min)?;
