@@ -94,7 +94,8 @@ inline uint64_t peak_rss_bytes() {
     return kib * 1024;
 }
 
+// The memory differs from run to run, so it is no part of the answer, which `test-resume` compares.
 inline void print_answer(uint64_t keys, uint64_t walks, uint64_t peak_bytes) {
-    std::printf("{\"keys\": %" PRIu64 ", \"walks\": \"%" PRIu64 "\", \"peak_rss_bytes\": %" PRIu64 "}\n", keys, walks,
-                peak_bytes);
+    std::fprintf(stderr, "peak_rss_bytes: %" PRIu64 "\n", peak_bytes);
+    std::printf("{\"keys\": %" PRIu64 ", \"walks\": \"%" PRIu64 "\"}\n", keys, walks);
 }

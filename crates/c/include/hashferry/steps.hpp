@@ -96,7 +96,13 @@ private:
             return place && place->depth <= depth_ && (place->is_beside(move.from) || place->is_beside(move.to)) &&
                    std::ranges::none_of(moves_, [&](const Move& own) { return own.to == place->address; });
         };
-        return move.to != move.from && (move.has_assignment || std::ranges::any_of(places_, has_stayed_beside));
+        // The library itself refuses a step that has freed it.
+        const bool is_alive = std::ranges::any_of(places_, [&](const std::weak_ptr<Place>& other) {
+            const auto place = other.lock();
+            return place && place->address == move.to;
+        });
+        if (move.to == move.from) return false;
+        return move.has_assignment || (is_alive && std::ranges::any_of(places_, has_stayed_beside));
     }
 
     size_t depth_ = 0;

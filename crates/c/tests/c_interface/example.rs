@@ -60,8 +60,10 @@ fn the_examples_of_heat_and_of_walks_pass_test_resume() {
 #[test]
 fn peak_memory_falls_at_every_doubling() {
     let peak = |processes| {
-        let output = succeed(ported(processes, &[]).args(["6000000", "40", "1"]));
-        json(&output)["peak_rss_bytes"].as_f64().unwrap()
+        let ended = ported(processes, &[]).args(["6000000", "40", "1"]).output().unwrap();
+        let log = String::from_utf8_lossy(&ended.stderr);
+        assert!(ended.status.success(), "{log}");
+        log.lines().find_map(|line| line.split_once("peak_rss_bytes: ")).unwrap().1.parse::<f64>().unwrap()
     };
     let peaks = [2, 4, 8, 16, 32].map(peak);
     assert!(peaks.windows(2).all(|pair| pair[0] > 1.25 * pair[1]), "{peaks:?}");

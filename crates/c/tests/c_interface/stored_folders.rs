@@ -100,7 +100,8 @@ fn the_ported_examples_go_on_from_the_folders_of_their_released_forms() {
     let scratch = tempfile::tempdir().unwrap();
     succeed(command("cp").args(["-R", &format!("{CRATE}/../../tests/folders/30f970d/.")]).arg(scratch.path()));
     let list = json(&std::fs::read_to_string(scratch.path().join("cpp-example-folders.json")).unwrap());
-    let answer = |output: &str| output.split("peak_rss_bytes").next().unwrap().to_owned();
+    let answer =
+        |output: &str| output.split(", \"peak_rss_bytes").next().unwrap().trim_end_matches(['}', '\n']).to_owned();
     for (name, stored) in list.as_object().unwrap() {
         let [example, arguments, options, right] =
             ["program", "arguments", "options", "output"].map(|field| stored[field].as_str().unwrap());
