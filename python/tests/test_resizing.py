@@ -43,7 +43,7 @@ with hashferry.join("two phases") as world:
 
     def end_phase():
         total.value = world.all_reduce(len(table))
-        world.drop_layers_from(world.layers[0])
+        world.drop_layers_from(world.layers()[0])
 
     world.build(link)
     world.once(end_phase)
