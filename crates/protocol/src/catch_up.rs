@@ -4,9 +4,10 @@
 //! part of any commit, so nothing waits for it, and no rule of voting knows of it.
 
 use std::collections::BTreeMap;
+use std::io;
 use std::time::Duration;
 
-use hashferry_store::Epoch;
+use hashferry_store::{Epoch, Standing, is_disk_error, is_full};
 use serde::{Deserialize, Serialize};
 
 use crate::bounds::{LEAST_COPY_BYTES_PER_SECOND, LOSS_TARGET, QUICK_PASS};
@@ -56,6 +57,18 @@ pub enum PassEnd {
     Broken,
     /// The disk lacks the room, or has failed.
     Unstored,
+    /// It lacks the room beside a save, which can go only once an attempt has taken the machine in.
+    CrowdedOut,
+}
+
+impl PassEnd {
+    pub fn by(error: &io::Error, standing: &Standing) -> Self {
+        match is_disk_error(error) {
+            true if is_full(error) && standing.save.is_some() => Self::CrowdedOut,
+            true => Self::Unstored,
+            false => Self::Broken,
+        }
+    }
 }
 
 /// One machine's part.
@@ -68,7 +81,7 @@ pub struct Stocker {
     next_pass: Duration,
     /// It has lately been slow to copy what the job had changed.
     lags_until: Duration,
-    /// It is a member, and has given up, since its own commits come first.
+    /// It copies no more ahead. A member's own commits come first, and any other machine has no room.
     has_given_up: bool,
     /// It has begun a pass since it last opened a store.
     has_stock: bool,
@@ -102,7 +115,9 @@ impl Stocker {
         }
         let Some((order, wants)) = own else { return };
         match self.began {
-            _ if self.has_given_up => report.lag = Some(Lag { order, has_repeated: true, is_small: false }),
+            _ if self.has_given_up => {
+                report.lag = Some(Lag { order, has_repeated: true, is_small: report.work.is_none() })
+            }
             None if now >= self.next_pass => {
                 (self.began, self.has_stock, self.passes) = (Some(now), true, self.passes + 1);
                 actions.push(Action::BeginPass { number: self.passes, epoch: order.0, wants: wants.clone() });
@@ -133,6 +148,7 @@ impl Stocker {
                 let is_small = (is_quick || has_repeated) && now >= self.lags_until;
                 report.lag = Some(Lag { order, has_repeated, is_small });
             }
+            PassEnd::CrowdedOut => self.has_given_up = true,
             _ if report.work.is_some() && end == PassEnd::Unstored => self.has_given_up = true,
             _ if report.work.is_some() => report.lag = Some(Lag { order, has_repeated, is_small: false }),
             _ => report.lag.iter_mut().for_each(|lag| lag.is_small = false),

@@ -70,7 +70,7 @@ pub fn buddies(
 /// How many ranks each member runs or copies.
 pub fn ranks_kept(loads: &BTreeMap<u16, u32>, buddies: &BTreeMap<u16, u16>) -> BTreeMap<u16, u32> {
     let mut kept = loads.clone();
-    buddies.iter().for_each(|(machine, buddy)| *kept.entry(*buddy).or_default() += loads[machine]);
+    buddies.iter().for_each(|(machine, buddy)| *kept.entry(*buddy).or_default() += loads.get(machine).unwrap_or(&0));
     kept
 }
 

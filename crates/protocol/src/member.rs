@@ -490,6 +490,7 @@ impl Attempt {
         let recorded = self.surveying.map_or(0, |commit| commit.processes);
         let save = self.save.filter(|_| sources.len() > recorded as usize).map(|at| {
             let (has_copies, read) = (recorded != at.processes, self.layout.ranks_read_by(config.machine, recorded));
+            let must_make_way = directive.commits.parity.must_make_way && self.owned.range(recorded..).next().is_none();
             let (note, whole_cover) = (self.save_note(config, &directive.commits), directive.commits.parity.whole);
             let uncommitted = self
                 .kept
@@ -497,7 +498,14 @@ impl Attempt {
                 .copied()
                 .filter(|rank| !has_copies && sources.get(*rank as usize) == Some(&REBUILT) && *rank < recorded)
                 .collect();
-            Resumed { at, ranks: if has_copies { self.kept.clone() } else { read }, uncommitted, note, whole_cover }
+            Resumed {
+                at,
+                ranks: if has_copies { self.kept.clone() } else { read },
+                uncommitted,
+                note,
+                whole_cover,
+                must_make_way,
+            }
         });
         let mut stands_in = false;
         for (rank, &source) in (0u32..).zip(sources) {

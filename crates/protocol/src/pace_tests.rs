@@ -32,6 +32,8 @@ struct Step {
     deposited_bytes: u64,
     /// How fast the second copies of a commit at its end travel, while the rank stands still.
     copied_per_tenth: Option<u64>,
+    /// The same while it works on.
+    trailing_per_tenth: Option<u64>,
     is_cheap: bool,
 }
 
@@ -46,6 +48,7 @@ fn step(tenths: u64, bytes: u64) -> Step {
         memory_bytes: 0,
         deposited_bytes: 0,
         copied_per_tenth: None,
+        trailing_per_tenth: None,
         is_cheap: false,
     }
 }
@@ -74,10 +77,11 @@ fn time(tenths: u64) -> Duration {
 }
 
 /// Returns how long the second copies take.
-fn copy(crew: &mut CrewView, cut_bytes: u64, bytes_per_tenth: u64) -> u64 {
+fn copy(crew: &mut CrewView, cut_bytes: u64, bytes_per_tenth: u64, holds_rank_up: bool) -> u64 {
     let bytes = cut_bytes + std::mem::take(&mut crew.uncopied_bytes);
-    let cost = time(1).mul_f64(bytes as f64 / bytes_per_tenth as f64);
-    crew.copies = (crew.copies.0 + bytes, crew.copies.1.plus(Price { cost, latency: cost }));
+    let latency = time(1).mul_f64(bytes as f64 / bytes_per_tenth as f64);
+    let price = Price { cost: latency * u32::from(holds_rank_up), latency };
+    crew.copies = (crew.copies.0 + bytes, crew.copies.1.plus(price));
     bytes.div_ceil(bytes_per_tenth)
 }
 
@@ -119,15 +123,17 @@ fn run(mut pacer: Pacer, steps: &[Step], is_near_budget: bool) -> Run {
                 let copying_tenths = step
                     .copied_per_tenth
                     .filter(|_| level == Level::Commit)
-                    .map(|speed| copy(&mut crew, step.bytes, speed));
-                run.copied.extend(copying_tenths.map(|_| passed));
+                    .map(|speed| copy(&mut crew, step.bytes, speed, true));
+                let trailing = step.trailing_per_tenth.filter(|_| level == Level::Commit);
+                let trailing_tenths = trailing.map(|speed| copy(&mut crew, step.bytes, speed, false));
+                run.copied.extend(copying_tenths.or(trailing_tenths).map(|_| passed));
                 let tenths = step.bytes / BYTES_PER_TENTH + step.slow_tenths + copying_tenths.unwrap_or(0);
                 (obeyed, crew.last_cut, busy_until) = (order.number, safe_point, now + 1 + tenths);
                 suspended_tenths = step.suspended_tenths;
                 (crew.stall, crew.cut_bytes) =
                     (crew.stall + time(tenths + suspended_tenths), crew.cut_bytes + step.bytes);
                 cut = Some((
-                    now + 1 + 2 * tenths + step.late_tenths,
+                    now + 1 + 2 * tenths + step.late_tenths + trailing_tenths.unwrap_or(0),
                     Point { safe_point, obeyed, level, ..Point::default() },
                     work,
                 ));
@@ -508,6 +514,16 @@ fn a_build_whose_copies_are_dear_loses_a_quarter_at_most_and_pays_a_tenth() {
     assert!(longest_gap <= Some(11) && run.lost_tenths <= 150 && run.copied.last() < Some(&5), "{run:?}");
     let quick = build(Some(500 * MB));
     assert_eq!(quick.cuts, quick.copied);
+}
+
+#[test]
+fn copies_that_cost_nothing_but_take_longer_than_the_bound_bring_local_saves_and_a_commit_now_and_then() {
+    let with = |deposited_bytes, bytes| Step { deposited_bytes, trailing_per_tenth: Some(MB), ..step(10, bytes) };
+    // This one outruns its network.
+    let run = undisturbed(&[with(12 * MB, 8 * MB); 300]);
+    assert!(run.cuts.len() > 30 && run.cuts.windows(2).all(|pair| pair[1] - pair[0] <= 12), "{run:?}");
+    let run = undisturbed(&[with(0, 120 * MB); 600]);
+    assert!(run.copied.len() >= 4 && run.cuts.len() > 3 * run.copied.len(), "{run:?}");
 }
 
 #[test]

@@ -35,6 +35,8 @@ pub struct Parity {
     pub is_given_up: bool,
     /// The newest of which the survey has found every cover, in whatever sets.
     pub whole: Option<Commit>,
+    /// Members that have none of the save lack the room for it beside their older ones.
+    pub must_make_way: bool,
 }
 
 impl Parity {

@@ -57,6 +57,8 @@ pub struct Findings {
     pub free_bytes: u64,
     /// What it has copied ahead.
     pub stocked_bytes: u64,
+    /// What its files take that hold neither the commit nor the stock, if it has none of the save's ranks.
+    pub outdated_bytes: u64,
     /// That of the newest save which the folder names.
     pub save_note: Option<SaveNote>,
     /// Its own covers, oldest first.
@@ -202,6 +204,12 @@ impl Inventory {
         self.findings.unread = self.findings.unread.take().or(unread);
         self.findings.unread_save = self.findings.unread_save.take().or(unread_save);
         self.findings.older.extend(older);
+    }
+
+    /// The lengths of the files in which its ranks lie.
+    pub(super) fn file_bytes(&self) -> u64 {
+        let extents = self.parts.values().flat_map(Streams::values).flatten();
+        BTreeMap::from_iter(extents.map(|extent| (extent.data_file.id, extent.data_file.bytes()))).values().sum()
     }
 
     pub fn bytes(&self) -> u64 {

@@ -168,6 +168,8 @@ pub struct JobRunner {
     pub stock: Arc<Stock>,
     /// This machine's share of what its disk has free. A survey reports it.
     pub free_bytes: u64,
+    /// What its folder takes there.
+    pub folder_bytes: u64,
     /// For the job's log.
     notices: Vec<String>,
     written_bytes: Arc<AtomicU64>,
@@ -215,6 +217,7 @@ impl JobRunner {
                 named: Save::newest_in(&folder),
                 inherited_saves: inherited.iter().map(|other| Save::newest_in(&folder.sibling(*other))).collect(),
                 free_bytes: u64::MAX,
+                folder_bytes: 0,
                 stock: Stock::new(folder.clone(), written_bytes.clone()),
                 folder,
                 machine,
@@ -453,10 +456,10 @@ impl JobRunner {
         Ok(())
     }
 
-    /// Reads a little of what its store keeps, and says whether that has ended a pass. An only copy has nothing to be mended from.
+    /// Reads a little of what its store keeps, and says whether that has ended a pass.
     pub fn scrub(&mut self) -> Option<(Epoch, io::Result<bool>)> {
         let Some((store, Some(_))) = &self.store else { return None };
-        (!store.can_mend_losses()).then(|| (store.epoch, self.scrub.step(store)))
+        Some((store.epoch, self.scrub.step(store)))
     }
 
     /// Call after a commit, before the ranks hear of it. Unless the disk is roomy, frees all that it can, since the next cut needs
@@ -544,7 +547,13 @@ impl JobRunner {
         let mut all = self.surveyed.clone();
         all.findings.free_bytes = self.free_bytes;
         if save.is_some() {
-            (all.findings.stocked_bytes, all.findings.save_note) = (self.stock.bytes(), self.named.note.clone());
+            let [stocked_bytes, stock_file_bytes] = self.stock.bytes();
+            (all.findings.stocked_bytes, all.findings.save_note) = (stocked_bytes, self.named.note.clone());
+            if all.parts.range(commit.processes..).next().is_none() {
+                all.findings.outdated_bytes = self.folder_bytes.saturating_sub(stock_file_bytes + all.file_bytes());
+            }
+            // No rebuild reads any other, and an open file keeps its room.
+            all.covers.retain(|cover| Some(cover.name.save.new) == save);
         }
         let is_inherited_by_absent =
             |other: &u16| absent.iter().any(|heir| Folder::inherits(*heir, self.machines, *other));
@@ -581,6 +590,12 @@ impl JobRunner {
         store.take_in(&self.stock);
         self.held.data_files.clear();
         store.state().once_named = std::mem::take(&mut self.named_data_files);
+        // The seal would drop the same, once the ranks have been fetched.
+        if store.save.as_ref().is_some_and(|save| save.must_make_way) {
+            store.checkpoint()?;
+            self.held = Held::default();
+            store.remove_garbage().map(|()| store.finish_freeing())?;
+        }
         Ok(self.store.insert((Arc::new(store), None)).0.clone())
     }
 

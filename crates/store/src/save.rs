@@ -48,6 +48,8 @@ pub struct Resumed {
     pub note: SaveNote,
     /// The newest save whose parity the members have in full. Any other cover is of no more use, but one of `at` itself.
     pub whole_cover: Option<Commit>,
+    /// The folder has none of the ranks, and has the room for them only without its older saves and their parity.
+    pub must_make_way: bool,
 }
 
 /// What a folder's files say of its newest save.
@@ -62,7 +64,7 @@ pub(super) struct Named {
 impl Resumed {
     /// While no cover is known to be whole, any may be the one that the machines away have too.
     pub(super) fn needs_cover_of(&self, save: Commit) -> bool {
-        self.whole_cover.is_none_or(|whole| save == whole || save == self.at)
+        save == self.at || (self.whole_cover.is_none_or(|whole| save == whole) && !self.must_make_way)
     }
 }
 

@@ -165,9 +165,11 @@ impl Stock {
         self.state.lock().expect("no thread panics with the stock locked")
     }
 
-    /// What its blocks spare the next attempt, if that still needs them all.
-    pub fn bytes(&self) -> u64 {
-        self.state().sources.values().flat_map(|held| held.blocks.keys()).map(|name| u64::from(name.bytes)).sum()
+    /// What its blocks spare the next attempt, if that still needs them all, and what its files take.
+    pub(crate) fn bytes(&self) -> [u64; 2] {
+        let state = self.state();
+        let blocks = state.sources.values().flat_map(|held| held.blocks.keys());
+        [blocks.map(|name| u64::from(name.bytes)).sum(), state.files.values().map(|file| file.bytes).sum()]
     }
 
     /// Frees its room, and ends any pass. A file that will not go is tried again the next time.

@@ -232,6 +232,7 @@ fn a_file_that_the_old_commit_shares_with_a_provisional_one_outlives_that() {
                         uncommitted: Vec::new(),
                         note: Default::default(),
                         whole_cover: None,
+                        must_make_way: false,
                     }),
                 },
             )

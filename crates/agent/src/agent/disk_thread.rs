@@ -182,6 +182,7 @@ impl DiskThread {
             disk_sharers: disk_sharers(site),
             next_look: Instant::now(),
             scrubbing: Scrubbing::after_a_check(),
+            is_storage_shared: site.launch.shared_storage,
             seat,
             patience: disk_patience(site.launch.timeout),
         };
@@ -282,6 +283,7 @@ struct Worker {
     disk_sharers: u64,
     next_look: Instant,
     scrubbing: Scrubbing,
+    is_storage_shared: bool,
     /// For how long deleted files wait for room.
     patience: Duration,
     seat: Option<Seat>,
@@ -361,7 +363,11 @@ impl Worker {
                 Err(RecvTimeoutError::Disconnected) => return Ok(()),
             }
             self.runner.look_after()?;
-            if let Some((epoch, error)) = self.folder.routinely(|| self.scrubbing.step(&mut self.runner)) {
+            // An only copy has nothing to be mended from.
+            if self.runner.machines > 1
+                && !self.is_storage_shared
+                && let Some((epoch, error)) = self.folder.routinely(|| self.scrubbing.step(&mut self.runner))
+            {
                 self.inbox.send(Input::Checked(epoch, Err(error)));
             }
             self.folder.calls.close_files();
@@ -415,6 +421,7 @@ impl Worker {
             self.look_at_space();
             self.runner.free_bytes = free_bytes_at(&self.folder) / self.disk_sharers;
             self.measure_folder();
+            self.runner.folder_bytes = self.folder_bytes.load(Relaxed);
         }
         if let (Job::Survey { absent, looks_back: true, .. }, Some(folders)) = (&mut job, &self.newer_folders) {
             absent.extend(self.folder.counted(|| folders.set_aside()));

@@ -205,6 +205,7 @@ impl Leader {
         let stop_age = wants_stop.then(|| now - *self.stop_asked.get_or_insert(now));
         let setbacks = || reports().map(|report| &report.setback).chain([&self.directive.setback]);
         let may_start_for_stop = wants_stop
+            && self.wait_for_save.is_none()
             && stop_age < Some(crate::stop_patience(self.config.timeout) / 2)
             && (reports().any(|report| stop::has_uncopied_work(&self.config, report))
                 || setbacks().any(|setback| stop::doubts_only_copy(&self.config, setback.as_ref())));

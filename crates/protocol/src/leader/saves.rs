@@ -29,7 +29,9 @@ pub enum Search {
 /// such a save could hold without parity.
 fn work_of(save: Commit, old: Commit, works: &Works<'_>) -> SavedWork {
     let named = works.iter().filter_map(|(report, work)| Some((report.standing.save?, &work.findings.save_note)));
-    let nearest = named.filter(|(name, _)| name.old == old && name.new >= save).min_by_key(|(name, _)| name.new);
+    let nearest = named
+        .filter(|(name, _)| name.old == old && name.new >= save)
+        .min_by_key(|(name, note)| (name.new, note.is_none()));
     match nearest {
         Some((name, Some(note))) if name.new == save => note.work,
         Some((_, Some(note))) => note.work.back_at(save.safe_point),
@@ -112,12 +114,13 @@ impl Attempt {
         let (resumed, own_covers) = (self.save.unwrap_or(commit), covers::of_members(works));
         let lost = self.leave_newer_saves(commit, (membership, works), now)?;
         self.has_every_rank = true;
+        let has_one_copy = self.save.is_some_and(|save| save.processes == commit.processes);
+        directive.commits.parity.must_make_way = has_one_copy && self.check_room(commit, works)?;
         if commit.processes != self.config.processes {
             directive.notices.extend(survey::note_inherited(&self.config, (commit, resumed), works));
             directive.notices.extend(covers::note_rebuilds(&directive.rebuilds));
             return Ok(());
         }
-        self.save.map_or(Ok(()), |_| self.check_room(commit, works))?;
         if directive.spoilt_save.is_some_and(|spoilt| spoilt > resumed) {
             directive.notices.push("warning: ranks that were rebuilt from parity have failed their checksums".into());
         }

@@ -196,14 +196,6 @@ pub fn to_fetch(old: Commit, save: Option<Commit>) -> Commit {
     Commit { processes: number_beside(old, save.map_or(0, |new| new.processes)), ..old }
 }
 
-fn no_room(Commit { processes, round, .. }: Commit) -> Error {
-    let message = format!(
-        "the hosts of the first {processes} ranks lack the disk for the old job's local save of round {round}. Free some, or \
-         give each host as many ranks as before. To resize from the last commit instead, give --accept-loss"
-    );
-    Error::new(ErrorKind::Resumable, message)
-}
-
 /// What a resize that goes on from `resumed` has to say of the old ranks' local saves.
 pub fn note_inherited(config: &Config, (old, resumed): (Commit, Commit), works: &[(&Report, &Work)]) -> Option<String> {
     let lost =
@@ -229,9 +221,7 @@ pub fn judge_beside(
     let missing: Vec<_> = match recovery::sources(to_fetch(old, Some(save)), works, loans) {
         // Any other solver's cuts at the new P may need the old ranks beside them, and the save does not stay for that.
         _ if is_inherited && !works.iter().any(|(_, work)| work.findings.is_save_of_engine) => return gone,
-        _ if is_inherited && !disks::shortages(layout, old, works).is_empty() => {
-            return if config.accept_loss { gone } else { Beside::End(no_room(save)) };
-        }
+        _ if is_inherited && config.accept_loss && !disks::have_room(layout, old, works) => return gone,
         Ok(mut sources) => return Beside::Whole(sources.split_off(old.processes as usize), Vec::new()),
         Err(missing) => missing.iter().filter_map(|number| number.checked_sub(old.processes)).collect(),
     };

@@ -102,6 +102,7 @@ impl Pacer {
             (self.price, self.hoped_cost) = (price, price.cost.min(hoped.cost));
             self.local_price =
                 self.local_price(bytes, price).filter(|_| !self.credit.covers_need(price.cost, self.hoped_cost));
+            self.local_price = self.local_price.or(self.local_price_beside_slow_copies(bytes, price));
             if self.uses_parity() && !self.may_cover(commits, crews) {
                 self.local_price = Some(self.prices.at(Level::LocalSave, bytes, 0));
             }

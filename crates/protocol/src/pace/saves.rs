@@ -4,10 +4,11 @@ use super::{Pacer, cheap_bytes, forecast};
 use crate::Pace;
 use crate::bounds::{
     LEAST_EARLY_INTERVAL, LOCAL_SAVE_PARTS, LONGEST_UNCOPIED, LONGEST_UNCOVERED, LOSS_TARGET, RUN_PER_LOCAL_STALL,
+    RUN_PER_STALL,
 };
 use crate::message::{Commits, CrewView};
 use crate::price::Price;
-use hashferry_control::Level;
+use hashferry_control::{Level, MAX_EXPOSURE};
 use hashferry_store::SavedWork;
 use std::time::Duration;
 
@@ -74,6 +75,16 @@ impl Pacer {
     pub(super) fn local_price(&self, bytes: u64, commit: Price) -> Option<Price> {
         let price = self.prices.at(Level::LocalSave, bytes, 0);
         (self.pace == Pace::Timed && self.may_save_locally && 2 * price.cost < commit.cost).then_some(price)
+    }
+
+    /// The same if that commit would cost the ranks little, but would take longer than a crash may lose. No cut can pass one,
+    /// so it is made only once it takes a tenth of the time since the last. Parity has a pace of its own.
+    pub(super) fn local_price_beside_slow_copies(&self, bytes: u64, commit: Price) -> Option<Price> {
+        let price = self.prices.at(Level::LocalSave, bytes, 0);
+        let is_slow = self.prices.copy_speed().is_some() && commit.latency > MAX_EXPOSURE.max(2 * price.latency);
+        let is_due = self.saved_work.time / RUN_PER_STALL >= commit.latency;
+        let may_have_parity = self.covering.has_sets && (self.covering.is_building || self.covering.has_been_used);
+        (self.pace == Pace::Timed && self.may_save_locally && is_slow && !is_due && !may_have_parity).then_some(price)
     }
 
     /// The cut that would be made at a cheap safe point.

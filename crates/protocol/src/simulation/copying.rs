@@ -22,6 +22,8 @@ pub struct Copying {
     /// What a check of a store takes, besides a moment, and how many have begun.
     pub check_time: Duration,
     pub checks: usize,
+    /// What a pass may add to any stock.
+    pub stock_room_bytes: Option<u64>,
     pub is_disk_roomy: bool,
     pub passes: BTreeMap<u16, PassUnderWay>,
 }
@@ -108,8 +110,9 @@ impl World {
                 return Ok(());
             }
             Ok(true) => PassEnd::Whole(own.bytes),
-            Err(error) if is_disk_error(error) => PassEnd::Unstored,
-            Err(_) => PassEnd::Broken,
+            // A fuse that has blown is no lack of room.
+            Err(error) if is_disk_error(error) && self.copying.stock_room_bytes.is_none() => PassEnd::Unstored,
+            Err(error) => PassEnd::by(error, self.agent(machine).expect("it lives").node.standing()),
         };
         let (now, agent) = (self.now, self.agent(machine).expect("it lives"));
         agent.node.passed(number, end, now);
@@ -126,7 +129,11 @@ impl World {
                 } else {
                     self.rng.usize(..bytes.len())
                 };
-                own.bytes += own.pass.receive(source, &mut &bytes[..arrived], u64::MAX)?;
+                own.bytes += own.pass.receive(
+                    source,
+                    &mut &bytes[..arrived],
+                    self.copying.stock_room_bytes.unwrap_or(u64::MAX),
+                )?;
             }
             None => own.pass.make_room(|source| own.wants.contains_key(&source))?,
         }

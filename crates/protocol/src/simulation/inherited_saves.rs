@@ -6,7 +6,7 @@ use super::local_saves::run_relaunches_in;
 use super::schedules::assert_pass;
 use super::world::{Checked, World, millis};
 use crate::mutation::{Mutation, StoreMutation, plant};
-use crate::{Event, Pace};
+use crate::{ErrorKind, Event, Pace};
 
 /// Ends a job that has saved beyond its commit, and readies a launch at another P. Returns the rounds of both too.
 fn to_resize(seed: u64, adjust: impl FnOnce(&mut World)) -> (World, [u64; 2]) {
@@ -107,6 +107,21 @@ fn ranks_of_a_lost_disk_come_from_parity_or_else_the_resize_starts_from_the_comm
         assert!(world.was_told(told), "seed {seed}: {}", world.log(0));
         finish_from(world, round)
     });
+}
+
+/// The first cut at a larger P is a commit, and lies beside the old save.
+#[test]
+fn a_resize_is_refused_if_a_disk_has_no_room_for_both_copies_of_the_save() {
+    for (free_bytes, fits) in [(12_000, false), (40_000, true)] {
+        let (mut world, [_, saved]) =
+            to_resize(0, |world| (world.copying.plan_bytes, world.config.processes) = (4000, 8));
+        world.boot_all();
+        world.agent(3).unwrap().runner.free_bytes = free_bytes;
+        if !fits {
+            world.fail(ErrorKind::Limit, &["too little disk", "host3"]);
+        }
+        finish_from(world, saved).unwrap();
+    }
 }
 
 /// Its cuts at the new P may need the old ranks beside them, and the save would not stay for that.

@@ -155,6 +155,24 @@ fn a_launch_without_hosts_that_hold_saved_work_names_them_and_stops() {
 }
 
 #[test]
+fn a_stop_does_not_sit_out_that_wait() {
+    let mut world = with_uncovered_save(1, 7, true).unwrap();
+    (world.config.timeout, world.config.max_restarts) = (600 * TIMEOUT, 2);
+    world.black_out();
+    world.boot_all();
+    world.next_start();
+    world.wait(millis(100)).unwrap();
+    [1, 2].into_iter().for_each(|victim| world.kill(victim));
+    world.wait(seconds(30)).unwrap();
+    let awaited = world.agent(0).unwrap().node.directive().waiting.clone();
+    assert!(awaited.is_some_and(|it| it.detail.ends_with("waits 600 s in all before it does that work again")));
+    world.agent(3).unwrap().node.stop();
+    assert!(world.run_until(seconds(2), |world| world.agents.iter().all(Option::is_none)).unwrap());
+    world.endings.clear();
+    world.finish_with_all_saves().unwrap();
+}
+
+#[test]
 fn the_user_may_give_that_work_up() {
     let mut world = with_uncovered_save(1, 8, true).unwrap();
     world.black_out();

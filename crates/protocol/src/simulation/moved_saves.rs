@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
+use super::parity::covered;
 use super::schedules::assert_pass;
 use super::slowness::{CPU, seconds};
-use super::world::{Checked, TIMEOUT, World, millis};
+use super::world::{Checked, TIMEOUT, World, folder_of, millis};
 use crate::Pace;
 use crate::mutation::{Mutation, StoreMutation, plant};
 
@@ -53,6 +54,56 @@ fn a_machine_that_returns_gets_its_ranks_only_once_it_has_the_disk_for_their_sav
     assert_eq!(world.next_start(), saved);
     assert!(!world.is_home() && world.was_told("host2 is left out: too little disk"), "{}", world.log(0));
     world.succeed(None);
+}
+
+/// It has the room only once the save that it had when it left is gone.
+fn back_with_an_outdated_save(seed: u64) -> (World, u64) {
+    let mut world =
+        covered(seed % 5, 4, |world| (world.copying.plan_bytes, world.config.processes) = (2000, 8)).unwrap();
+    world.lose_power(RETURNER);
+    world.next_start();
+    let saved = world.save_more(2);
+    world.black_out();
+    world.boot_all();
+    let files = world.files.lock().unwrap().contents();
+    let own = files.iter().filter(|(path, _)| path.starts_with(folder_of(RETURNER)));
+    let runner = &mut world.agent(RETURNER).unwrap().runner;
+    (runner.free_bytes, runner.folder_bytes) = (1000, 20_000 + own.map(|(_, bytes)| bytes.len() as u64).sum::<u64>());
+    (world, saved)
+}
+
+#[test]
+fn an_outdated_save_makes_way_for_the_new_one_and_no_power_cut_within_that_loses_any() {
+    assert_pass(0..60, |seed| {
+        let (mut world, saved) = back_with_an_outdated_save(seed);
+        let data_files = |world: &World| {
+            let (files, start) = (world.files.lock().unwrap().contents(), folder_of(RETURNER).join("data"));
+            files.keys().filter(|path| path.to_string_lossy().starts_with(&*start.to_string_lossy())).count()
+        };
+        if seed < 5 {
+            let before = data_files(&world);
+            let is_open = |world: &World| world.agents[2].iter().flat_map(|it| &it.crew).any(|it| it.store.is_some());
+            assert!(world.run_until(TIMEOUT, is_open)? && data_files(&world) < before && world.is_home());
+        } else {
+            world.light_fuse(RETURNER, seed - 5, true);
+            world.wait(millis(300))?;
+            world.black_out();
+            world.boot_all();
+        }
+        world.start_from(saved).and_then(|_| world.finish_with_all_saves())
+    });
+}
+
+#[test]
+fn one_that_has_no_room_to_copy_ahead_beside_its_old_save_fetches_when_it_is_taken_in() {
+    let mut world = covered(1, 4, |world| world.config.processes = 8).unwrap();
+    world.lose_power(RETURNER);
+    world.next_start();
+    world.save_more(2);
+    world.copying.stock_room_bytes = Some(0);
+    world.boot(RETURNER);
+    assert!(world.run_until(seconds(20), |world| world.is_home()).unwrap(), "{}", world.log(0));
+    world.finish_with_all_saves().unwrap();
 }
 
 /// Each seed is a victim, a fault, and a moment from the launch to the start of the ranks.

@@ -91,6 +91,7 @@ fn rebuilt(rebuild: &Rebuild, [old, save]: [Commit; 2], bytes: &[u8]) -> Option<
             uncommitted: Vec::new(),
             note: Default::default(),
             whole_cover: None,
+            must_make_way: false,
         }),
     );
     let store =

@@ -6,12 +6,14 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use hashferry_protocol::{PassEnd, Wants};
-use hashferry_store::{Epoch, is_disk_error};
+use hashferry_store::Epoch;
 
 use super::Agent;
 use crate::agent::disk_thread::disk_sharers;
 use crate::agent::input::Input;
 use crate::net::Stocking;
+
+const ROOM_BESIDE_STOCK_BYTES: u64 = 256 << 10;
 
 impl Agent<'_> {
     #[inline(never)]
@@ -19,10 +21,10 @@ impl Agent<'_> {
         let (life, inbox) = (self.endpoint.me.life, self.fixtures.inbox.clone());
         let (free_bytes, sharers) = (self.fixtures.free_bytes.clone(), disk_sharers(&self.fixtures.site));
         let store = self.attempt.as_ref().and_then(|attempt| attempt.store.as_ref()).map(Arc::downgrade);
-        // A member leaves its own ranks the room to write everything anew.
+        // A member leaves its own ranks the room to write everything anew. Any other machine leaves some for its ledger.
         let room_bytes = move || match store.as_ref().and_then(|store| store.upgrade()) {
             Some(store) => (free_bytes.load(Relaxed) / sharers).saturating_sub(store.live_bytes()),
-            None => u64::MAX,
+            None => (free_bytes.load(Relaxed) / sharers).saturating_sub(ROOM_BESIDE_STOCK_BYTES),
         };
         let stocking = self.pass.insert(Stocking::new(self.endpoint.clone(), self.config.beat(), self.config.timeout));
         let pass = (self.disk_thread.stock.begin_pass(epoch), epoch, wants);
@@ -35,8 +37,7 @@ impl Agent<'_> {
     pub(super) fn end_pass(&mut self, number: u64, result: io::Result<u64>, now: Duration) {
         let end = match &result {
             Ok(bytes) => PassEnd::Whole(*bytes),
-            Err(error) if is_disk_error(error) => PassEnd::Unstored,
-            Err(_) => PassEnd::Broken,
+            Err(error) => PassEnd::by(error, self.node.standing()),
         };
         self.node.passed(number, end, now);
         // A member's commits will show whether its disk has failed. Any other machine would fail the attempt that it joins.

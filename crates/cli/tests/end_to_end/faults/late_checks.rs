@@ -1,4 +1,4 @@
-//! A restart checks both copies while the ranks already work.
+//! Both copies are read at a restart, and now and then while the job runs.
 
 use std::fs::OpenOptions;
 use std::os::unix::fs::FileExt;
@@ -61,4 +61,20 @@ fn damage_just_before_a_kill_is_mended_before_the_next_answer() {
 #[test]
 fn so_it_is_in_a_copy_that_no_rank_reads() {
     mends_each_copy(2, "--spares 1", [1, 0]);
+}
+
+#[test]
+fn damage_in_a_calm_job_is_found_and_mended() {
+    let mut cluster = Cluster::new(None, 2, &format!("{TIMEOUT} --spares 1"));
+    cluster.scratch.vary("ising-ring.json", "job.json", json!({}));
+    let job = "solve job.json -n 3 --points -";
+    cluster.command = cluster.command.replace(LOAD, job);
+    (0..2).for_each(|machine| cluster.boot(machine, ""));
+    let mut undisturbed = cluster.scratch.start(&format!("{job} --no-commit"));
+    assert_eq!(cluster.reader().next_json(), undisturbed.next_json());
+    cluster.assert_answers_like(&mut undisturbed, &[POINT]);
+    rot(&cluster, 1);
+    cluster.runs[1].as_mut().unwrap().wait_for_log("every rank has a whole copy elsewhere");
+    cluster.assert_answers_like(&mut undisturbed, &[POINT]);
+    cluster.finish().into_iter().for_each(|finished| drop(finished.expect(0, &[])));
 }
