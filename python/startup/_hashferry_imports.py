@@ -9,7 +9,7 @@ import sys
 # A program may put mocks in their places.
 from os import fsdecode
 from posix import F_OK, access
-from posixpath import normpath, split
+from posixpath import join, normpath, split
 
 # `typing` is slow to import.
 TYPE_CHECKING = False
@@ -31,6 +31,9 @@ _SEEKERS = {
 _last_opened: object = None
 # Those of the calls of `glob` that have yet to list this folder.
 _patterns: dict[str, set[str]] = {}
+# The folder below which the last such call searches, and the pattern that tells the agent of a folder on its way.
+_searched: str | None = None
+_PASSED = "**"
 
 
 def _tell(kind: str, text: str) -> None:
@@ -67,26 +70,39 @@ def _hear_compile(source: object, name: object) -> None:
 
 def _hear_glob(whole: object) -> None:
     """Only the first folder that it lists is known here. `**` may stand for no folder at all."""
-    steps = (_as_text(whole) or "").split("/")
+    global _searched
+    steps, _searched = (_as_text(whole) or "").split("/"), None
     for place, step in enumerate(steps):
         if set(step) & set("*?["):
             pattern = next((later for later in steps[place:] if later != "**"), "") or "*"
             folder = normpath("".join(f"{earlier}/" for earlier in steps[:place]))
-            _patterns.setdefault(folder, set()).update({pattern, step.replace("**", "*")})
+            patterns = {pattern, step.replace("**", "*")}
             # Any folder may come there, but only one that holds what the rest seeks is an input.
             if step in ("*", "**") and "".join(steps[place:]).strip("*"):
-                _patterns[folder].add("/".join(steps[place:]))
+                patterns, _searched = {_PASSED if one == "*" else one for one in patterns}, folder
+                patterns.add("/".join(steps[place:]))
+            _patterns.setdefault(folder, set()).update(patterns)
             return
+
+
+def _hear_glob_from(whole: object, _: object, root: object, descriptor: object) -> None:
+    """A listing below a descriptor finds no pattern, and so holds all its names."""
+    _hear_glob(join(_as_text(root) or "", _as_text(whole) or "") if descriptor is None else "")
 
 
 def _hear_listing(folder: object) -> None:
     caller = sys._getframe(1).f_back
     module = str(caller and caller.f_globals.get("__name__"))
-    if module in _SEEKERS:
-        return
     path = f"/proc/self/fd/{folder}" if isinstance(folder, int) else _as_text(folder) or "."
-    is_glob = caller and module.startswith(("glob", "pathlib")) and caller.f_code.co_name != "iterdir"
-    for pattern in sorted(_patterns.pop(normpath(path), {"*"})) if is_glob else ["*"]:
+    if module in _SEEKERS:
+        return _tell_of_file("seeks", path)
+    patterns = {"*"}
+    if caller and module.startswith(("glob", "pathlib")) and caller.f_code.co_name != "iterdir":
+        below = normpath(path)
+        is_passed = _searched and (below.startswith(f"{_searched}/") or (_searched == "." and below[0] != "/"))
+        patterns = _patterns.pop(below, {_PASSED if is_passed else "*"})
+    # The tracer takes the folder of the last one for that which is about to be listed.
+    for pattern in sorted(patterns, key=lambda pattern: "/" not in pattern):
         _tell_of_file("lists", f"{path}/{pattern}")
 
 
@@ -103,7 +119,7 @@ _HEARERS: "dict[str, Callable[..., None]]" = {
     "cpython.run_file": _hear_run,
     "open": _hear_open,
     "marshal.load": lambda: _hear_run(_last_opened),
-    "glob.glob": lambda whole, *_: _hear_glob(whole),
+    "glob.glob/2": _hear_glob_from,
     "pathlib.Path.glob": lambda folder, pattern: _hear_glob(f"{folder}/{pattern}"),
     "pathlib.Path.rglob": lambda folder, pattern: _hear_glob(f"{folder}/**/{pattern}"),
     "os.listdir": _hear_listing,

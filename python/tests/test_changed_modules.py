@@ -1184,12 +1184,18 @@ def test_an_edit_between_the_writing_of_a_script_and_its_first_run_is_seen(outsi
     should_end_with(2, launch())
 
 
-@known_issue
 @pytest.mark.parametrize("line", ["chmod 600 deck", "chmod 600 early.py", "touch early.py"])
-def test_a_job_goes_on_if_its_files_keep_their_bytes(line: str) -> None:
+@pytest.mark.parametrize("options", ["", "--machines=2"])
+def test_a_job_goes_on_if_its_files_keep_their_bytes(line: str, options: str) -> None:
     write({"deck": "1"})
     add_lines(in_the_step=f"world.rank or os.system('{line}')")
-    should_end_with(0, launch("--input deck"))
+    expect_answer(f"--input deck {options}")
+
+
+@known_issue
+def test_so_it_does_if_somebody_else_touches_them(outsider: Callable[[str], str]) -> None:
+    add_lines(in_the_step=f"world.rank or {outsider('touch early.py')}")
+    should_end_with(0, launch())
 
 
 @known_issue

@@ -96,7 +96,7 @@ def launch_with_a_sick_tracer(when: str) -> tuple[int, bool]:
     words = [hashferry.executable(), "run", "-n1", "--dir=state", "--max-restarts=0", "--", "./go"]
     with subprocess.Popen(words, stderr=subprocess.DEVNULL) as job:
         tracer = Path("pipe").read_text()
-        spoil = f"strace -o trace --trace=statx --inject=statx:error=ESTALE:when={when} -p {tracer}"
+        spoil = f"strace -f -o trace --trace=statx --inject=statx:error=ESTALE:when={when} -p {tracer}"
         with subprocess.Popen(spoil.split(), stderr=subprocess.PIPE, text=True) as strace:
             assert strace.stderr
             is_attached = "attached" in strace.stderr.readline()

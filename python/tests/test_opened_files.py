@@ -54,7 +54,22 @@ def expect(status: int, text: str = "", options: str = "-n1", **variables: str) 
         ("read('/proc/self/cwd/deck')", "echo 2 > deck", "deck has changed"),
         ("open('deck', 'r+').read()", "echo 2 > deck", "deck has changed"),
         ("shell('cd case; cat ../deck')", "rm deck", "deck, which the job has read, is gone"),
-        ("os.link('deck', 'case/hard'), read('case/hard')", "echo 2 > deck", "hard has changed"),
+        ("os.link('deck', 'case/hard'), read('case/hard')", "echo 2 > deck", "deck has changed"),
+        ("os.link('deck', 'case/hard'), read('case/hard')", "rm case/hard; echo 2 > case/hard", "hard has changed"),
+        ("read(f'/proc/self/fd/{os.open(\"case\", 0)}/../deck')", "echo 2 > deck", "deck has changed"),
+        ("read(f'/proc/{os.getpid()}/root{os.getcwd()}/link')", "ln -sf other link", "link has changed"),
+        ("os.path.exists('/proc/thread-self/cwd/more')", "echo 2 > more", "more, which the job has looked for"),
+        ("shell('touch deck'), read('deck')", "echo 2 > deck", "deck has changed"),
+        ("shell('echo 5 > draft; ln draft deck; mv -n draft deck'), read('deck')", "echo 2 > deck", ", deck has"),
+        ("shell('ln -s other link'), read('link')", "ln -sf other link", "link has changed"),
+        ("shell('mkdir case; rm -f case/deck; ls case')", "cp deck case", "has gained case/deck"),
+        ("os.path.exists('other')", "rm other", "other, which the job has looked for, is gone"),
+        ("[os.path.exists(str(n)) for n in range(5000)], os.listdir('case')", "cp deck case", "has gained case/deck"),
+        ("len(os.listdir())", "cp deck more", "has gained more"),
+        ("len(os.listdir('case')), open('case/result', 'w')", "cp deck case", "has gained case/deck"),
+        ("glob.glob('d*', root_dir=os.getcwd())", "touch deck2", "d*, which the job has listed, has gained deck2"),
+        ("glob.glob('d*', dir_fd=os.open('.', 0))", "touch deck2", "has gained deck2"),
+        ("__import__('ctypes').CDLL(None).getdents64(os.open('case', 0), bytes(99), 99)", "touch case/a", "case/a"),
         ("os.symlink('../deck', 'case/soft'), read('case/soft'), os.remove('case/soft')", "echo 2 > deck", "deck has"),
         ("shell('set -C; echo 5 > deck'), read('deck')", "echo 2 > deck", "deck has changed"),
         ("os.path.getsize('deck')", "echo 22 > deck", "deck, which the job has looked for, has changed its size"),
@@ -272,6 +287,10 @@ def test_a_rank_may_not_start_from_another_file() -> None:
         "[os.remove(old) for old in glob.glob('oth*')]",
         "os.path.exists('blank') and os.remove('blank')",
         "os.readlink('link'), shell(f'ln -sf {time.time_ns()} link')",
+        "os.link('deck', staged := f'case/{time.time_ns()}'), read(staged), os.remove(staged)",
+        "read('deck'), shell('touch deck'), os.chmod('deck', 0o600)",
+        "os.makedirs('run.pycbc', exist_ok=True), open(a := 'run.pycbc/a', 'w').write(str(time.time())), read(a)",
+        "open('other', 'a').write('1'), read('other')",
         "glob.glob('*/part'), os.mkdir(new := str(time.time_ns())), open(f'{new}/part', 'w')",
     ],
 )
@@ -337,6 +356,23 @@ def test_an_empty_file_is_a_signal_if_the_job_looks_for_it_again(where: str, loo
         expect(0)
 
 
+@pytest.mark.parametrize("look", ["os.path.exists('pause')"])
+def test_a_name_is_a_signal_once_the_job_has_seen_it_come(look: str) -> None:
+    os.mkfifo("asked")
+    prepare(f"{look}, open('asked', 'w').close(), read('asked'), {look}")
+    with subprocess.Popen(["sh", "-c", ": < asked; touch pause; : > asked"]):
+        expect(0)
+    for line in [":", "rm pause"]:
+        shell(line)
+        expect(0)
+
+
+def test_a_listed_folder_may_gain_the_logs_of_later_launches() -> None:
+    prepare("os.listdir(), shell('ls')")
+    for launch in "123":
+        shell(f"{hashferry.executable()} run -n1 --dir=state -- sh job > slurm-{launch}.out 2>&1")
+
+
 @pytest.mark.parametrize(
     "late",
     ["open('blank', 'r+').write('1')", "os.mkdir('case/new')", "os.remove('case/old')", "os.rename('other', 'case/a')"],
@@ -351,12 +387,12 @@ def test_what_the_job_has_done_to_a_name_after_its_last_commit_stops_nothing(lat
 @pytest.mark.parametrize(
     ("step", "change"),
     [
-        ("os.listdir(), shell('ls')", "touch slurm-2.out"),
+        ("glob.glob('d*', root_dir='case')", "touch case/plot.png deck2"),
+        ("glob.glob('**/deck', recursive=True), open('case/result', 'w')", "touch case/plot.png"),
         ("glob.glob('case/*.dat')", "touch case/plot.png"),
         ("glob.glob('**/deck', recursive=True), glob.glob('*/deck')", "mkdir plots; touch plots/deck.png"),
         ("os.listdir('case')", "touch case/.deck.swp"),
         ("shell(f'PYTHONPATH=case {sys.executable} -c pass')", "touch case/notes"),
-        ("os.listdir('case'), open('case/result', 'w')", "touch case/plot.png"),
         ("sys.path.append('case'), list(__import__('importlib.metadata').metadata.distributions())", "touch case/a"),
         ("sys.path.append('case'), __import__('importlib.util').util.find_spec('none')", "touch case/notes"),
     ],
@@ -485,27 +521,34 @@ def finish() -> None:
     subprocess.run([hashferry.executable(), "run", "-n1", "--dir=state", "--", "sh", "job"], check=True)
 
 
+def test_a_link_that_a_wrapper_makes_may_not_lead_elsewhere_once_it_has_been_resolved() -> None:
+    prepare("read(os.path.realpath('link'))", wrapper="ln -sf ${DECK:-deck} link")
+    for deck, status in [("deck", 0), ("deck", 0), ("other", 2)]:
+        expect(status, "link has changed" * bool(status), DECK=deck)
+
+
 @known_issue
-@pytest.mark.parametrize(
-    ("step", "change"),
-    [
-        ("[os.path.exists('flag') for _ in range(2)]", "touch flag"),
-        ("len(os.listdir())", "cp deck more"),
-        ("len(os.listdir('case')), open('case/result', 'w')", "cp deck case"),
-    ],
-)
-def test_a_name_that_passes_for_a_signal_or_a_result_is_checked(step: str, change: str) -> None:
-    prepare(step)
+def test_nor_may_one_that_leads_to_a_folder() -> None:
+    shell("mkdir more; cp deck case; cp other more/deck")
+    prepare("read(os.path.realpath('now/deck'))", wrapper="ln -sfn $(printenv CA''SE || echo case) now")
     finish()
-    shell(change)
+    expect(2, CASE="more")
+
+
+@known_issue
+def test_a_name_that_passes_for_a_signal_is_checked() -> None:
+    prepare("[os.path.exists('flag') for _ in range(2)]")
+    finish()
+    shell("touch flag")
     expect(2)
 
 
 @known_issue
-def test_a_link_that_a_wrapper_makes_may_not_lead_elsewhere_once_it_has_been_resolved() -> None:
-    prepare("read(os.path.realpath('link'))", wrapper="ln -sf ${DECK:-deck} link")
+def test_a_listed_folder_of_results_may_gain_a_plot() -> None:
+    prepare("os.listdir('case'), open('case/result', 'w')")
     finish()
-    expect(2, DECK="other")
+    shell("touch case/plot.png")
+    expect(0)
 
 
 @known_issue

@@ -49,6 +49,11 @@ impl Stamp {
         *self == Self { inode: self.inode, ..*other }
     }
 
+    /// Whether the two differ at most in their times.
+    pub fn is_of_same_file(&self, other: &Self) -> bool {
+        (self.inode, self.bytes) == (other.inode, other.bytes)
+    }
+
     /// Whether it has the other's size and time of writing. `tar` and some disks keep only the seconds of that.
     pub fn may_be_copy_of(&self, other: &Self) -> bool {
         self.bytes == other.bytes && [other.modified, (other.modified.0, 0)].contains(&self.modified)
@@ -79,6 +84,8 @@ pub enum Hint {
     },
     /// It lists a folder, for the names that fit the pattern at the end of this path.
     Lists(PathBuf),
+    /// Its interpreter lists this folder only to find modules there.
+    Seeks(PathBuf),
     /// The names of its interpreter's compiled modules end so.
     Suffix(String),
     /// It will put a file at this absolute path after a commit, which must know that the file is the job's own.
@@ -101,6 +108,7 @@ impl Hint {
             Self::Writes(file) => whole("writes", file),
             Self::Runs(file) => whole("runs", file),
             Self::Lists(pattern) => whole("lists", pattern),
+            Self::Seeks(folder) => whole("seeks", folder),
             Self::Compiles { bytes, remainder } => format!("compiles/{bytes}/{remainder}").into(),
             Self::Suffix(suffix) => Path::new("suffix").join(suffix),
             Self::Misses(name) => Path::new("misses").join(name),
@@ -119,6 +127,7 @@ impl Hint {
             "misses" => Some(Self::Misses(steps.as_path().to_string_lossy().into())),
             "runs" => Some(Self::Runs(Path::new("/").join(steps.as_path()))),
             "lists" => Some(Self::Lists(Path::new("/").join(steps.as_path()))),
+            "seeks" => Some(Self::Seeks(Path::new("/").join(steps.as_path()))),
             "compiles" => {
                 let mut number = || steps.next()?.to_str()?.parse().ok();
                 Some(Self::Compiles { bytes: number()?, remainder: number()? })

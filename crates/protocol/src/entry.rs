@@ -70,9 +70,23 @@ pub enum Name {
     Opens,
     /// The job has written the file whose path has this hash.
     Made(u64),
+    /// A host asks whether any has that entry.
+    Asked(u64),
+    /// This machine has answered all that was asked before the last turn.
+    Roll {
+        machine: u16,
+        turn: u32,
+    },
+    /// Its digest is what the writer with this hash has left in a file.
+    Left(u64),
 }
 
 impl Name {
+    /// False for those that hosts only tell each other.
+    pub fn is_stored(&self) -> bool {
+        !matches!(self, Self::Replaced(_) | Self::Asked(_) | Self::Roll { .. } | Self::Left(_))
+    }
+
     /// What it is called if a rank loads it.
     pub fn once_loaded(&self) -> Self {
         match self {
@@ -109,7 +123,9 @@ impl fmt::Display for Name {
                 write!(out, "the origin of {} (yours, or else the system's or none)", Self::Code(*kind, name.clone()))
             }
             Self::Reports | Self::Opens => write!(out, "the kind of list"),
-            Self::Made(_) => write!(out, "a file of the job's own"),
+            Self::Made(_) | Self::Asked(_) | Self::Roll { .. } | Self::Left(_) => {
+                write!(out, "a file of the job's own")
+            }
             Self::Place(_) => write!(out, "the place of a file"),
         }
     }

@@ -478,6 +478,7 @@ impl<'a> Agent<'a> {
             Action::EndPass => self.pass = None,
             Action::DropStock => self.disk_thread.drop_stock(),
             Action::Crew(CrewOrder::Spawn(epoch, layout)) => {
+                self.fixtures.identity.note_attempt(self.node.directive().experience.has_committed);
                 self.spawned = self.config.placed.is_none().then(|| self.born.elapsed());
                 let (agent, last_crew) =
                     ((&self.config, &self.endpoint, &self.disk_thread.folder), self.last_crew.take());

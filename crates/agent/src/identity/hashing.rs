@@ -85,15 +85,20 @@ impl Digests {
         if let Some(digest) = self.0.get(&stamp) {
             return Ok(Some(*digest));
         }
-        let (file, mut hasher) = (folder.counted(|| File::open(path))?, blake3::Hasher::new());
-        let is_unchanged = || folder.counted(|| file.metadata()).map(|now| stamp == now.into());
-        let mut hashed_bytes = None;
-        while is_unchanged()? {
-            if hashed_bytes.replace(hasher.count()) == Some(hasher.count()) {
-                return Ok(Some(*self.0.entry(stamp).or_insert(shorten(hasher.finalize()))));
-            }
-            folder.counted(|| hasher.update_reader((&file).take(BLOCK_BYTES as u64)).map(drop))?;
-        }
-        Ok(None)
+        let digest = digest_while(path, folder, |now| now == stamp)?;
+        Ok(digest.inspect(|digest| _ = self.0.insert(stamp, *digest)))
     }
+}
+
+/// `None` unless the file's stamp passes the test until it is read to its end.
+pub fn digest_while(path: &Path, folder: &Folder, is_same: impl Fn(Stamp) -> bool) -> io::Result<Option<Digest>> {
+    let (file, mut hasher) = (folder.counted(|| File::open(path))?, blake3::Hasher::new());
+    let mut hashed_bytes = None;
+    while is_same(folder.counted(|| file.metadata())?.into()) {
+        if hashed_bytes.replace(hasher.count()) == Some(hasher.count()) {
+            return Ok(Some(shorten(hasher.finalize())));
+        }
+        folder.counted(|| hasher.update_reader((&file).take(BLOCK_BYTES as u64)).map(drop))?;
+    }
+    Ok(None)
 }

@@ -72,6 +72,7 @@ pub struct Inputs {
     pub(super) arguments: Vec<OsString>,
     /// The launch's state folder, its output and its log, which are no part of an input folder.
     own_files: Vec<OsString>,
+    first_stream: usize,
     /// Those of them that are files in one, by their paths through it.
     pub(super) logs: Vec<OsString>,
     /// Why this launcher does not get the standard input that the user gave, if it does not.
@@ -107,6 +108,7 @@ impl Inputs {
                 .chain(["/proc/self/fd/1", "/proc/self/fd/2"].into_iter().flat_map(fs::canonicalize))
                 .map(Into::into)
                 .collect(),
+            first_stream: state_folder.iter().len(),
             logs: Vec::new(),
             withheld_stdin: None,
             are_all_named: false,
@@ -224,9 +226,9 @@ impl Inputs {
         !self.are_all_named && self.files.iter().any(|file| file.role == Role::Command && file.stamp.is_some())
     }
 
-    /// Whether a real path leads to the launch's output or its log.
-    pub(super) fn is_output_stream(&self, real: &Path) -> bool {
-        self.own_files.iter().any(|own| real == own)
+    /// The real paths of the launch's output and its log, if those are files.
+    pub(super) fn streams(&self) -> impl Iterator<Item = &Path> {
+        self.own_files[self.first_stream..].iter().map(Path::new)
     }
 
     /// Whether it stands within an argument, and is not the whole of one.

@@ -7,7 +7,7 @@ use std::time::Duration;
 use hashferry_control::Stamp;
 use serde::{Deserialize, Serialize};
 
-use super::Digest;
+use super::{Digest, GONE};
 
 /// A short hash, which tells only whether two texts are the same.
 pub type Mark = u64;
@@ -50,19 +50,31 @@ pub enum Fact {
 }
 
 /// This host's last write to a file of the job's own.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Write {
     /// A Unix time.
     pub time: Duration,
-    /// `None` until that attempt has ended, and for good if its agent was killed.
-    pub left: Option<Left>,
+    pub left: Left,
 }
 
-/// A file as it was when all ranks of a host had ended.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct Left {
-    pub stamp: Stamp,
-    pub digest: Option<Digest>,
+/// What was at its path when all ranks of the host had ended. 0.3.0 stored the first two alike, as an `Option`.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Left {
+    /// Until that attempt has ended, and for good if its agent was killed.
+    Unknown,
+    File(Box<(Stamp, Option<Digest>)>),
+    /// The job has removed it.
+    Gone,
+}
+
+impl Left {
+    pub fn digest(&self) -> Option<Digest> {
+        match self {
+            Self::Unknown => None,
+            Self::File(left) => left.1,
+            Self::Gone => Some(GONE),
+        }
+    }
 }
 
 /// What one rank has been handed.

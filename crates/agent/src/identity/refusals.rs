@@ -135,15 +135,21 @@ impl Refusals<'_> {
         ))
     }
 
-    pub fn unwatched(&self) -> Error {
+    /// `why` is the number of the tracer's error.
+    pub fn unwatched(&self, why: i32) -> Error {
         let input = self.0.name_list("input");
-        let (how, option) = match self.0.placed {
-            Some(_) => ("Start each rank as `hashferry watch PROGRAM`. If a", format!("{}=1", env::INPUTS_NAMED)),
-            None => ("If a", "--inputs-named".into()),
+        let (start, option) = match self.0.placed {
+            Some(_) => ("Start each rank as `hashferry watch PROGRAM`. ", format!("{}=1", env::INPUTS_NAMED)),
+            None => ("", "--inputs-named".into()),
+        };
+        let how = match why {
+            libc::ENOEXEC => "It runs a 32-bit program, so".into(),
+            libc::EDEADLK => "The solver has /dev/fuse open, so".into(),
+            _ => format!("{start}If a debugger, the kernel or a container bars that,"),
         };
         self.here(format_args!(
-            "the files that a rank opens cannot be seen, so a change to them would go unnoticed. {how} debugger, the \
-             kernel or a container bars that, name all the job's inputs and code with {input}, and say so with {option}"
+            "the files that a rank opens cannot be seen, so a change to them would go unnoticed. {how} name all \
+             the job's inputs and code with {input}, and say so with {option}"
         ))
     }
 

@@ -103,14 +103,26 @@ fn read(folder: &Folder) -> Option<(Commit, Accepted, u64)> {
 }
 
 pub fn write_writes(folder: &Folder, writes: &HashMap<Mark, Write>) -> io::Result<()> {
-    let mut bytes = Vec::new();
-    Chain::default().push(&mut bytes, writes);
-    folder.jot(WRITTEN, &bytes)
+    folder.jot(WRITTEN, &encode_writes(writes))
 }
 
-/// None if the file is damaged or gone.
+/// These replace any earlier ones of their marks.
+pub fn add_writes(folder: &Folder, writes: &HashMap<Mark, Write>) -> io::Result<()> {
+    let file = folder.open(WRITTEN, true)?;
+    file.write_at(&encode_writes(writes), file.bytes()?)
+}
+
+fn encode_writes(writes: &HashMap<Mark, Write>) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    Chain::default().push(&mut bytes, writes);
+    bytes
+}
+
+/// As far as the file is there, and whole.
 pub fn read_writes(folder: &Folder) -> HashMap<Mark, Write> {
-    read_whole(folder, WRITTEN).and_then(|bytes| Chain::default().pop(&mut &bytes[..])).unwrap_or_default()
+    let bytes = read_whole(folder, WRITTEN).unwrap_or_default();
+    let mut rest = &bytes[..];
+    std::iter::from_fn(|| Chain::default().pop::<HashMap<Mark, Write>>(&mut rest)).flatten().collect()
 }
 
 fn read_whole(folder: &Folder, name: &str) -> Option<Vec<u8>> {

@@ -12,10 +12,7 @@ use std::time::{Duration, SystemTime};
 use hashferry_control::Stamp;
 
 use super::hashing::{patiently, shows_absence};
-use crate::system;
-
-/// The kernel follows no more in one path.
-const MOST_LINKS: usize = 40;
+use crate::system::{self, container::MOST_LINKS};
 
 /// A rename stamps a folder and its parent within this time of each other.
 const RENAME_TIME: Duration = Duration::from_millis(20);

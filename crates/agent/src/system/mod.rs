@@ -2,6 +2,7 @@
 
 mod arrival;
 mod cgroup;
+pub mod container;
 mod cores;
 mod cpu_time;
 mod file_call;
@@ -68,12 +69,17 @@ pub enum Activity {
 pub fn activity(pid: u32, thread: u32) -> Activity {
     match stat_field(pid, thread, STATE).and_then(|state| state.bytes().next()) {
         Some(b'R' | b'D') => Activity::Working,
-        // Its tracer looks at a file for it.
-        Some(b't') if stat_field(pid, thread, STOP_CODE) == Some(ptrace::HELD_AT_CALL.to_string()) => Activity::Working,
+        Some(b't') if is_served(pid, thread) => Activity::Working,
         Some(b'T' | b't') => Activity::Suspended,
         Some(b'Z' | b'X') | None if has_ended(pid) => Activity::Ended,
         _ => Activity::Asleep,
     }
+}
+
+/// Whether a thread waits only for its tracer, which is at work.
+fn is_served(pid: u32, thread: u32) -> bool {
+    let tracer = stat_field(pid, thread, STOP_CODE).and_then(|code| ptrace::awaited_tracer(pid, code.parse().ok()?));
+    tracer.is_some_and(|tracer| activity(tracer, tracer) != Activity::Suspended)
 }
 
 /// `/proc` may hide a process, and shows one as a zombie whose first thread alone has ended.

@@ -4,9 +4,12 @@
 //! free, but a signal can make the notified call fail: see `journal/the-files-that-a-job-opens.md`.
 #![allow(unsafe_code)]
 
+mod registers;
+mod signals;
+
 use std::ffi::{OsString, c_int, c_long};
-use std::fs::{self, File};
-use std::io::{self, Read};
+use std::fs;
+use std::io;
 use std::os::fd::RawFd;
 use std::os::unix::ffi::OsStringExt;
 use std::os::unix::process::CommandExt;
@@ -15,13 +18,15 @@ use std::{mem, ptr};
 
 use libc::{BPF_ABS, BPF_JEQ, BPF_JMP, BPF_JSET, BPF_K, BPF_LD, BPF_RET, BPF_W, seccomp_data, sock_filter};
 
+pub use self::registers::Registers;
+pub use self::signals::{Remainder, undo_wake_up};
 use super::proc_file::field;
 
 /// No page is smaller, and no path is longer.
 const PAGE_BYTES: usize = 4096;
 
-/// What the kernel reports of a thread that waits at a chosen call.
-pub(super) const HELD_AT_CALL: c_int = libc::SIGTRAP | libc::PTRACE_EVENT_SECCOMP << 8;
+/// The first argument of a tracer's process.
+pub const TRACER_ROLE: &str = "tracer";
 
 /// A system call to stop at.
 #[derive(Clone, Copy)]
@@ -32,12 +37,22 @@ pub struct Trap {
 }
 
 /// Why a thread waits for its tracer.
+#[derive(Clone, Copy)]
 pub enum Stop {
+    /// It is about to make a chosen call.
     Call,
+    /// It enters or leaves a call, and was told to stop there.
+    Step,
     /// It has started this thread or process.
     Started(u32),
     /// It runs another program now.
     Exec,
+    /// It is about to get this signal.
+    Signal(c_int),
+    /// A signal has stopped its process.
+    Suspended,
+    /// It is new, or has been woken.
+    Idle,
     Ended,
 }
 
@@ -86,7 +101,8 @@ pub fn admit_tracer(tracer: u32) {
 pub fn seize(pid: u32) -> io::Result<()> {
     use libc::{PTRACE_O_TRACECLONE, PTRACE_O_TRACEEXEC, PTRACE_O_TRACEFORK, PTRACE_O_TRACEVFORK};
     let family = PTRACE_O_TRACECLONE | PTRACE_O_TRACEEXEC | PTRACE_O_TRACEFORK | PTRACE_O_TRACEVFORK;
-    request(libc::PTRACE_SEIZE, pid, (family | libc::PTRACE_O_TRACESECCOMP | libc::PTRACE_O_EXITKILL) as usize)
+    let calls = libc::PTRACE_O_TRACESECCOMP | libc::PTRACE_O_TRACESYSGOOD;
+    request(libc::PTRACE_SEIZE, pid, (family | calls | libc::PTRACE_O_EXITKILL) as usize)
 }
 
 /// From now on this thread and all its descendants stop at these calls. It must have been seized.
@@ -95,7 +111,12 @@ pub fn set_traps(traps: impl Iterator<Item = Trap>) -> io::Result<()> {
     let load = |offset: usize| step(BPF_LD | BPF_W | BPF_ABS, offset as u32, [0, 0]);
     let [stop, pass] = [libc::SECCOMP_RET_TRACE, libc::SECCOMP_RET_ALLOW].map(|end| step(BPF_RET | BPF_K, end, [0, 0]));
     let low_half = if cfg!(target_endian = "big") { 4 } else { 0 };
-    let mut steps = vec![load(mem::offset_of!(seccomp_data, nr))];
+    // A ring opens files with no call, so programs must do without one, as on Linux 4.18.
+    let mut steps = vec![
+        load(mem::offset_of!(seccomp_data, nr)),
+        step(BPF_JMP | BPF_JEQ | BPF_K, libc::SYS_io_uring_setup as u32, [0, 1]),
+        step(BPF_RET | BPF_K, libc::SECCOMP_RET_ERRNO | libc::ENOSYS as u32, [0, 0]),
+    ];
     for Trap { number, flags } in traps {
         let unless_empty = |place: usize| {
             let is_empty = step(BPF_JMP | BPF_JSET | BPF_K, libc::AT_EMPTY_PATH as u32, [0, 1]);
@@ -115,59 +136,76 @@ pub fn set_traps(traps: impl Iterator<Item = Trap>) -> io::Result<()> {
         .map(drop)
 }
 
-/// Shows each stop to `look` before its thread goes on. Returns when nothing is traced any more.
-pub fn follow(mut look: impl FnMut(u32, Stop) -> io::Result<()>) -> io::Result<()> {
-    loop {
-        // A stop is left unreaped, so that `/proc` goes on showing that its thread waits only for this tracer.
-        let flags = libc::WEXITED | libc::WSTOPPED | libc::WNOWAIT | libc::__WALL;
-        // SAFETY: any bits are a valid `siginfo_t`, and `waitid` fills in the fields of a child when it succeeds.
-        let (thread, code, status) = unsafe {
+/// The next thread that waits for this tracer, if any does. Fails with `ECHILD` once nothing is traced any more.
+pub fn next_stop() -> io::Result<Option<(u32, Stop)>> {
+    let wait = |kind, id, flags| {
+        // SAFETY: any bits are a valid `siginfo_t`, and `waitid` fills in the fields of a child or leaves them 0.
+        unsafe {
             let mut info: libc::siginfo_t = mem::zeroed();
-            match check(libc::waitid(libc::P_ALL, 0, &mut info, flags).into()) {
-                Err(error) if error.kind() == io::ErrorKind::Interrupted => continue,
-                Err(error) if error.raw_os_error() == Some(libc::ECHILD) => return Ok(()),
-                waited => waited.map(|_| (info.si_pid() as u32, info.si_code, info.si_status()))?,
-            }
-        };
-        if code != libc::CLD_TRAPPED {
-            // SAFETY: it is given no pointer.
-            unsafe { libc::waitpid(thread as libc::pid_t, ptr::null_mut(), libc::__WALL | libc::WNOHANG) };
-            look(thread, Stop::Ended)?;
-            continue;
+            let flags = flags | libc::WEXITED | libc::WSTOPPED | libc::WNOHANG | libc::__WALL;
+            check(libc::waitid(kind, id, &mut info, flags).into())
+                .map(|_| (info.si_pid() as u32, info.si_code == libc::CLD_TRAPPED, info.si_status()))
         }
-        let (event, signal, mut other) = (status >> 8, status & 0xff, 0 as libc::c_ulong);
-        match event {
-            libc::PTRACE_EVENT_SECCOMP => look(thread, Stop::Call)?,
-            libc::PTRACE_EVENT_EXEC => {
-                // After a thread's `exec`, the kernel takes no request until the stop has been reaped.
-                // SAFETY: any bits are a valid `siginfo_t`.
-                unsafe {
-                    libc::waitid(libc::P_PID, thread, &mut mem::zeroed(), libc::WSTOPPED | libc::WNOHANG | libc::__WALL)
-                };
-                look(thread, Stop::Exec)?;
-            }
-            libc::PTRACE_EVENT_FORK | libc::PTRACE_EVENT_VFORK | libc::PTRACE_EVENT_CLONE
-                if request(libc::PTRACE_GETEVENTMSG, thread, (&raw mut other).expose_provenance()).is_ok() =>
-            {
-                look(thread, Stop::Started(other as u32))?;
-            }
-            _ => {}
+    };
+    let (thread, is_trapped, status) = wait(libc::P_ALL, 0, libc::WNOWAIT)?;
+    if thread == 0 {
+        return Ok(None);
+    } else if is_trapped && is_group_stop(status) {
+        // This stop is left unreaped, so that `/proc` goes on showing it.
+        return Ok(Some((thread, Stop::Suspended)));
+    }
+    // The thread may have been killed since the first look.
+    let (1.., is_trapped, status) = wait(libc::P_PID, thread, 0)? else { return next_stop() };
+    let mut other: libc::c_ulong = 0;
+    let stop = match status >> 8 {
+        _ if !is_trapped => Stop::Ended,
+        0 if status == libc::SIGTRAP | 0x80 => Stop::Step,
+        0 => Stop::Signal(status),
+        libc::PTRACE_EVENT_SECCOMP => Stop::Call,
+        libc::PTRACE_EVENT_EXEC => Stop::Exec,
+        libc::PTRACE_EVENT_FORK | libc::PTRACE_EVENT_VFORK | libc::PTRACE_EVENT_CLONE
+            if request(libc::PTRACE_GETEVENTMSG, thread, (&raw mut other).expose_provenance()).is_ok() =>
+        {
+            Stop::Started(other as u32)
         }
-        let is_suspended = event == libc::PTRACE_EVENT_STOP && signal != libc::SIGTRAP;
-        let next = if is_suspended { libc::PTRACE_LISTEN } else { libc::PTRACE_CONT };
-        // It fails only if the thread has been killed, which the next wait shows.
-        let _ = request(next, thread, if event == 0 { signal as usize } else { 0 });
+        _ => Stop::Idle,
+    };
+    Ok(Some((thread, stop)))
+}
+
+fn is_group_stop(status: c_int) -> bool {
+    status >> 8 == libc::PTRACE_EVENT_STOP && status & 0xff != libc::SIGTRAP
+}
+
+/// Lets a thread leave its stop. If `is_stepped`, it stops again when it next enters or leaves a call.
+pub fn go_on(thread: u32, stop: Stop, is_stepped: bool) {
+    let next = if is_stepped { libc::PTRACE_SYSCALL } else { libc::PTRACE_CONT };
+    // It fails only if the thread has been killed, which the next wait shows.
+    let _ = match stop {
+        Stop::Suspended => request(libc::PTRACE_LISTEN, thread, 0),
+        Stop::Signal(signal) => request(next, thread, signal as usize),
+        _ => request(next, thread, 0),
+    };
+}
+
+/// Sleeps until a thread has stopped, or [`wake`] has been called, since the last return. Call [`stand_apart`] first.
+pub fn sleep() {
+    // SAFETY: the set is this function's own, and any bits are a valid one.
+    unsafe {
+        let mut awaited = mem::zeroed();
+        libc::sigaddset(&mut awaited, libc::SIGCHLD);
+        libc::sigwaitinfo(&awaited, ptr::null_mut());
     }
 }
 
-/// The number and the arguments of the call at which a thread has stopped. This way is the same on every processor.
-pub fn call_of(thread: u32) -> io::Result<(c_long, [u64; 6])> {
-    let mut line = [0; 256];
-    let bytes = File::open(format!("/proc/{thread}/syscall"))?.read(&mut line)?;
-    let mut words = str::from_utf8(&line[..bytes]).unwrap_or_default().split_whitespace();
-    let number = words.next().and_then(|word| word.parse().ok()).ok_or(io::ErrorKind::NotFound)?;
-    let argument = |_| words.next().and_then(|word| u64::from_str_radix(word.get(2..)?, 16).ok()).unwrap_or(0);
-    Ok((number, std::array::from_fn(argument)))
+pub fn wake() {
+    let _ = rustix::process::kill_process(rustix::process::getpid(), rustix::process::Signal::CHILD);
+}
+
+/// The tracer of ours for which a traced thread waits. `None` if a signal or a debugger holds it.
+pub(super) fn awaited_tracer(pid: u32, stop_code: c_int) -> Option<u32> {
+    let is_ours = |tracer: &u32| super::arguments_of(*tracer).first().is_some_and(|role| role == TRACER_ROLE);
+    tracer_of(pid).filter(|tracer| !is_group_stop(stop_code) && is_ours(tracer))
 }
 
 /// Returns how many bytes it has read. It stops early where the thread's memory ends.

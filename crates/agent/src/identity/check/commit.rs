@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 use std::io;
 use std::path::PathBuf;
-use std::sync::{Mutex, OnceLock};
+use std::sync::{Condvar, Mutex, OnceLock};
 
 use hashferry_protocol::CodeKind;
 use hashferry_store::{Annex, Commit, Epoch};
@@ -53,9 +53,11 @@ impl Check {
             feed: self.feed.clone(),
             committed_stdin: Mutex::default(),
             committed: OnceLock::new(),
-            state_folder: OnceLock::new(),
+            state_folders: OnceLock::new(),
             state: Mutex::default(),
             follower: Mutex::default(),
+            roll: Mutex::default(),
+            has_heard: Condvar::new(),
             tell_leader: Box::new(drop),
             is_preview: true,
             ..*self
@@ -87,8 +89,10 @@ impl Check {
         let is_of_earlier_launch = self.memory.is_of_earlier_launch(commit);
         self.state().epoch = epoch.counter;
         self.state().is_own_commit = !is_of_earlier_launch;
-        self.state().accepted = commit.filter(|_| self.accepts_changes && is_of_earlier_launch);
-        self.state().news.extend(self.earlier_writes());
+        let may_accept = self.accepts_changes && is_of_earlier_launch && self.memory.came_late.get() != Some(&true);
+        self.state().accepted = commit.filter(|_| may_accept);
+        let word = self.word_of_writes(&self.earlier_writes(commit.is_some()));
+        self.state().news.extend(word);
         self.read_list(commit, self.own(annexes))
     }
 
@@ -126,8 +130,7 @@ impl Check {
         // Each rank's session calls this, and no later call may write the file too.
         let Some(commit) = state.accepted.take() else { return };
         state.save_notes();
-        let others =
-            list.iter().filter(|entry| state.digest(&entry.name).is_none() && !matches!(entry.name, Name::Replaced(_)));
+        let others = list.iter().filter(|entry| state.digest(&entry.name).is_none() && entry.name.is_stored());
         let mut items: Vec<_> = others.map(|entry| Item::Entry(entry.clone(), None)).collect();
         items.extend(state.items.iter().cloned().chain(state.final_stdin.map(Item::Stdin)));
         items.extend(state.ranks.iter().map(|(rank, own)| Item::Handed(*rank, own.handed.clone())));

@@ -19,8 +19,7 @@ use crate::Error;
 use crate::identity::hashing::digest_of_size;
 use crate::identity::inputs::{Input, Role};
 use crate::identity::notes::{Deck, Handed, Need, mark};
-use crate::identity::opens::Seen;
-use crate::identity::{ABSENT, Name, former, words};
+use crate::identity::{ABSENT, Digest, Name, former, words};
 use crate::system::Invocation;
 
 impl Rank {
@@ -52,9 +51,15 @@ struct Offered {
 
 impl Check {
     /// A solver has read what a wrapper has made, or has made a link to.
-    pub(super) fn note_deck_read(&self, state: &State, rank: &mut Rank, path: &Path, seen: &Seen) -> Result<(), Error> {
-        let bytes = seen.stamp.bytes;
-        let digest = seen.digest.map_or_else(|| self.digest(path, seen.stamp), |digest| Ok(Some(digest)))?;
+    pub(super) fn note_deck_read(
+        &self,
+        state: &State,
+        rank: &mut Rank,
+        path: &Path,
+        (stamp, digest): (Stamp, Option<Digest>),
+    ) -> Result<(), Error> {
+        let (bytes, digest) =
+            (stamp.bytes, digest.map_or_else(|| self.digest(path, stamp), |digest| Ok(Some(digest)))?);
         let digest = digest.unwrap_or(digest_of_size(bytes));
         match rank.handed.decks.iter_mut().find(|deck| deck.path == path) {
             Some(deck) if deck.need >= Need::Bytes && deck.digest != digest && state.has_started => {
@@ -157,7 +162,9 @@ impl Check {
         };
         // Without a log, or from another host, a wrapper's work shows only in its time.
         let may_be_made = self.is_fresh(*stamp) && (!rank.is_watched() || self.config.machines() > 1);
-        if !state.is_input(path) && (self.is_own(state, real) || was_no_file || may_be_made) {
+        if !state.is_input(path)
+            && (self.is_own(state, real) || state.kept.contains_key(real) || was_no_file || may_be_made)
+        {
             let was_deck = || old.is_some_and(|old| old.decks.iter().any(|deck| deck.path == *real));
             let need = if rank.is_watched() { Need::Nothing } else { Need::Size };
             let digest = if may_be_made || was_deck() { self.digest(real, *stamp)? } else { None };
@@ -240,7 +247,7 @@ impl Check {
                     self.stamp_of(&path)?.filter(|stamp| rank.programs.iter().all(|own| own.1 != *stamp))
                 && let Some(real) =
                     self.folder.counted(|| path.is_file().then(|| path.canonicalize().unwrap_or(path.clone())))
-                && !self.is_launchs_own(&real)
+                && !self.is_launchs_own_at(&real)
                 && !self.inputs.is_output(&path)
             {
                 files.push(Offered { real: self.shorten(&real).into(), path, stamp, word });

@@ -1,6 +1,6 @@
 //! The names that a solver has seen in a folder, which a finished step may have counted or gone through.
 //!
-//! They may not differ between two launches, unless names come and go there anyway.
+//! They may not differ between two launches, but for those that the job makes or removes, or has seen come or go.
 
 use std::ffi::{OsStr, OsString};
 use std::fs::{self, DirEntry};
@@ -9,17 +9,19 @@ use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
+use super::changes::{Doer, mark_of_name};
 use super::links::link_of;
+use super::looks::{Difference, as_given};
 use super::own::Bond;
-use super::ranks::Rank;
 use super::{Check, State};
 use crate::identity::hashing::{patiently, shows_absence};
 use crate::identity::notes::{Fact, Mark, mark};
 use crate::identity::opens::DRAFTS_END;
+use crate::system::container::real_path;
 use crate::{DiskWatch, Error};
 
-/// A longer listing is not noted. Each name takes 16 bytes of the agent's memory.
-const MOST_NAMES: usize = 1 << 15;
+/// The pattern of a folder that a search has only passed through. Its names count unless the job works there.
+const PASSED_THROUGH: &str = "**";
 
 /// A listing's folder, and the steps of its pattern. There are several only if the first is `*` or `**`.
 fn split(path: &Path) -> (PathBuf, Vec<&OsStr>) {
@@ -54,71 +56,67 @@ fn within(folder: &Path, name: &OsStr) -> PathBuf {
     folder.join(Path::new(name).components().as_path())
 }
 
+/// The marks of the names that a listing has, each with that of its real path, and how a message calls it.
+pub type Names = Vec<((Mark, Mark), PathBuf)>;
+
 impl Check {
-    /// `path` is a folder's, and ends in a pattern. Names that change while the job runs are signals to it.
-    pub(super) fn note_listing(&self, state: &mut State, path: &Path) -> Result<(), Error> {
-        let old = state.fact(path).cloned();
-        if (old.is_some() && !state.has_started) || (old.is_none() && !state.may_note(path)) {
-            return Ok(());
-        }
-        match (old, self.names_fact(state, path)?) {
-            (None, Some(fact)) => state.add_note(path, fact, Bond::Looked),
-            (Some(old), Some(now)) if old == now => {}
-            _ => state.note_signal(path),
+    /// `path` is a folder's, and ends in a pattern. A name that comes or goes while the job looks on is a signal to it.
+    pub(super) fn note_listing(&self, state: &mut State, doer: Doer, path: &Path) -> Result<(), Error> {
+        match state.fact(path) {
+            Some(Fact::Names { marks, .. }) if state.has_started => {
+                let excuses =
+                    Vec::from_iter(self.compare_names(state, path, marks)?.into_iter().map(|one| one.excuses));
+                for marks in excuses {
+                    if !marks.iter().any(|mark| self.is_marked(state, *mark)) {
+                        self.claim(state, marks[0], doer);
+                    }
+                }
+            }
+            Some(_) => {}
+            None => self.names_fact(state, path)?.into_iter().for_each(|fact| state.add_note(path, fact, Bond::Looked)),
         }
         Ok(())
     }
 
     pub(super) fn names_fact(&self, state: &State, path: &Path) -> Result<Option<Fact>, Error> {
-        let marks = match link_of(path) {
-            Some(link) => self.marks_of_link(state, link)?,
-            None => self
-                .names_at(state, path)?
-                .map(|(real, names)| Vec::from_iter(names.iter().map(|name| (mark(name), mark(within(&real, name)))))),
-        };
-        Ok(marks.map(|mut marks| {
-            marks.sort_unstable();
+        Ok(self.names_at(state, path)?.map(|names| {
+            let marks = names.into_iter().map(|(marks, _)| marks).collect();
             Fact::Names { marks, machine: self.config.machine }
         }))
     }
 
-    pub(super) fn check_listing(&self, state: &State, path: &Path, old: &[(Mark, Mark)]) -> Result<(), Error> {
-        if let Some(link) = link_of(path) {
-            return self.check_link(state, link, old);
-        }
-        let (folder, _) = split(path);
-        let names = self.names_at(state, path)?.filter(|_| self.has_folder(&folder.join("*")));
-        let Some((_, names)) = names else { return Ok(()) };
-        let gain = names.iter().find(|name| old.binary_search_by_key(&mark(name), |(name, _)| *name).is_err());
-        let is_jobs = |(_, real): &(Mark, Mark)| self.is_marked(state, *real) || self.is_renamed(state, *real);
-        if (gain.is_none() && names.len() == old.len()) || old.iter().any(is_jobs) {
-            return Ok(());
-        }
-        Err(self.refuse().listed(path, gain.map(|name| folder.join(name)).as_deref()))
+    /// One difference for each name that has come or gone. Its first excuse is the mark of its name.
+    pub(super) fn compare_names(
+        &self,
+        state: &State,
+        path: &Path,
+        old: &[(Mark, Mark)],
+    ) -> Result<Vec<Difference>, Error> {
+        let (given, link) = (as_given(path), link_of(path));
+        let is_there = self.has_folder(state, &link.map_or_else(|| split(path).0.join("*"), Into::into));
+        let Some(now) = self.names_at(state, path)?.filter(|_| is_there) else { return Ok(Vec::new()) };
+        let gains = now.iter().filter(|((name, _), _)| old.binary_search_by_key(name, |old| old.0).is_err());
+        let outputs = self.inputs.listing.outputs.iter().map(|output| self.working_folder.join(output));
+        let outputs = Vec::from_iter(outputs.map(|output| mark(PathBuf::from_iter(self.shorten(&output)))));
+        let is_lost = |(name, real): &&(Mark, Mark)| {
+            now.binary_search_by_key(name, |(now, _)| now.0).is_err() && !outputs.contains(real)
+        };
+        let difference = |(real, gain): (Mark, Option<&Path>)| Difference {
+            refusal: match link {
+                Some(link) => self.refuse().link(&as_given(link), gain),
+                None => self.refuse().listed(&given, gain),
+            },
+            excuses: vec![mark_of_name(real), real],
+            is_of_name: true,
+        };
+        let losses = old.iter().filter(is_lost).map(|(_, real)| (*real, None));
+        Ok(gains.map(|((_, real), name)| (*real, Some(&**name))).chain(losses).map(difference).collect())
     }
 
-    /// A project may be staged in another folder at each launch, so the names that go with their folder do not count.
-    pub(super) fn has_folder(&self, path: &Path) -> bool {
-        self.folder.counted(|| Path::new(".").join(path).parent().is_some_and(Path::is_dir))
-    }
-
-    /// Takes the mark of a real path. Another is kept, since a file that comes where the job has removed one is not its own.
-    pub(super) fn is_renamed(&self, state: &State, real: Mark) -> bool {
-        self.is_marked(state, !real)
-    }
-
-    /// The job has made or removed this name.
-    pub(super) fn note_name(&self, state: &mut State, rank: &Rank, real: &Path) {
-        // Most are those of its temporary files, which would use up the marks that hosts share.
-        if !self.is_own(state, real) {
-            self.claim(state, !mark(real), !rank.is_done);
-        }
-    }
-
-    /// The paths from a real folder that fit a pattern, up to one more than `MOST_NAMES`.
-    fn search(&self, folder: &Path, pattern: &[&OsStr]) -> io::Result<Vec<OsString>> {
+    /// The paths from a folder that fit a pattern. `real` is its real path.
+    fn search(&self, folder: &Path, real: &Path, pattern: &[&OsStr]) -> io::Result<Vec<OsString>> {
         let (mut names, mut searches) = (Vec::new(), vec![(PathBuf::new(), pattern)]);
-        while let Some((inner, steps)) = searches.pop().filter(|_| names.len() <= MOST_NAMES) {
+        while let Some((inner, steps)) = searches.pop() {
             let [step, rest @ ..] = steps else { continue };
             let is_deep = *step == "**" && !rest.is_empty();
             searches.extend(is_deep.then(|| (inner.clone(), rest)));
@@ -137,11 +135,8 @@ impl Check {
                 let is_searched = name.as_bytes().ends_with(b"/") && (!is_deep || entry.file_type()?.is_dir());
                 if rest.is_empty() {
                     names.push(inner.join(name).into());
-                } else if is_searched && !self.is_launchs_own(&entry.path()) {
+                } else if is_searched && !self.is_launchs_own_at(&real.join(&inner).join(&name)) {
                     searches.push((inner.join(name), if is_deep { steps } else { rest }));
-                }
-                if names.len() > MOST_NAMES {
-                    break;
                 }
             }
         }
@@ -151,31 +146,38 @@ impl Check {
         Ok(names)
     }
 
-    /// With their folder's real path. `None` if they are not held: if one is the job's or the launch's work, or if the folder is everybody's.
-    fn names_at(&self, state: &State, path: &Path) -> Result<Option<(PathBuf, Vec<OsString>)>, Error> {
+    /// Sorted, and without the launch's own and its outputs. `None` if none is held, as in a folder that is everybody's.
+    fn names_at(&self, state: &State, path: &Path) -> Result<Option<Names>, Error> {
+        if let Some(link) = link_of(path) {
+            return self.text_of_link(state, link);
+        }
         let (folder, pattern) = split(path);
-        let folder = Path::new(".").join(folder);
+        let (given, reach) = (as_given(&folder), self.folder.counted(|| self.reach_of_note(state, &folder)));
         let list = || {
-            let real = folder.canonicalize()?;
-            let is_shared = self.working_folder.starts_with(&real) || real.metadata()?.mode() & libc::S_ISVTX != 0;
-            self.search(&real, &pattern).map(|names| (real, is_shared, names))
+            let (real, is_sticky) = (real_path(&reach)?, reach.metadata()?.mode() & libc::S_ISVTX != 0);
+            let is_shared = is_sticky || (pattern == [PASSED_THROUGH] && self.working_folder.starts_with(&real));
+            let is_free = (is_shared || real.parent().is_none()) && (pattern == ["*"] || pattern == [PASSED_THROUGH]);
+            (!is_free).then(|| self.search(&reach, &real, &pattern).map(|names| (real, names))).transpose()
         };
-        let (real, is_shared, names) = self.look(&folder, || match patiently(list) {
-            Err(error) if shows_absence(&error) => Ok((PathBuf::new(), false, Vec::new())),
+        let listed = self.look(&given, || match patiently(list) {
+            Err(error) if shows_absence(&error) => Ok(Some(Default::default())),
             listed => listed,
         })?;
-        let is_jobs = |name: &OsString| {
-            let real = within(&real, name);
-            let short = self.shorten(&real);
-            self.is_own(state, short)
-                || self.is_renamed(state, mark(short))
-                || self.is_launchs_own(&real)
-                || self.is_launchs_own(&real.join("machine-0"))
-                || self.inputs.is_output(&within(&folder, name))
+        let Some((real, mut names)) = listed.filter(|_| !self.inputs.is_output(&Path::new(".").join(&given))) else {
+            return Ok(None);
         };
-        let is_free = (is_shared && pattern == ["*"]) || self.inputs.is_output(&folder) || names.iter().any(is_jobs);
-        let is_held = !is_free && names.len() <= MOST_NAMES;
-        Ok(is_held.then(|| (self.shorten(&real).into(), names)))
+        let (count, real_of) = (names.len(), |name: &OsString| within(&real, name));
+        names.retain(|name| {
+            let is_launchs =
+                [real_of(name).join("machine-0"), real_of(name)].iter().any(|real| self.is_launchs_own_at(real));
+            !is_launchs && !self.inputs.is_output(&within(&given, name))
+        });
+        let marks = |name: &OsString| ((mark(name), mark(self.shorten(&real_of(name)))), given.join(name));
+        let mut names = Vec::from_iter(names.iter().map(marks));
+        names.sort_unstable();
+        let is_jobs = |real| self.is_marked(state, real) || self.is_marked(state, mark_of_name(real));
+        let has_work = || names.len() < count || names.iter().any(|((_, real), _)| is_jobs(*real));
+        Ok((pattern != [PASSED_THROUGH] || !has_work()).then_some(names))
     }
 }
 

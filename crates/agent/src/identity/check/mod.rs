@@ -1,17 +1,20 @@
 //! One host's part of the list in one attempt: what goes on it, and what is refused.
 
+mod changes;
 mod commit;
 mod decks;
 mod files;
 mod left;
 mod links;
 mod listings;
+mod looks;
 mod own;
 mod ranks;
 mod reads;
 mod roots;
 mod unloaded;
 mod watch;
+mod writers;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::io;
@@ -19,27 +22,31 @@ use std::os::fd::{AsFd, BorrowedFd};
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::Sender;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, OnceLock};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use hashferry_control::Stamp;
 use hashferry_protocol::{Config, Layout};
 use hashferry_store::{Commit, Folder};
 
+use self::changes::{Kept, Try};
 use self::own::Bond;
 use self::ranks::Rank;
 pub use self::reads::by_path;
 use self::watch::Watched;
+use self::writers::Roll;
 use super::events::FolderEvents;
 use super::former::Listed;
 use super::hashing::{Digests, patiently, stamp_of, unix_time};
 use super::inputs::{HASH_SEED, Inputs, Role};
 use super::notes::{Handed, Mark, Note, Write};
+use super::opens::Named;
 use super::place::{Place, SearchPath};
 use super::refusals::Refusals;
 use super::stdin::{BadStdin, Feed, Taken};
 use super::stored::Item;
 use super::{ABSENT, Digest, Entry, GONE, Name, lock};
 use crate::site::Site;
+use crate::system::container;
 use crate::{DiskWatch, Error, Pace, system};
 
 /// What an agent keeps from one attempt to the next.
@@ -51,11 +58,12 @@ pub struct Memory {
     /// What all hosts had loaded before the launch's first commit. A host that takes their ranks must have it too.
     uncommitted_code: Mutex<HashMap<Name, Digest>>,
     events: Mutex<FolderEvents>,
-    /// When this host's ranks have written the job's own files.
-    writes: Mutex<HashMap<Mark, Write>>,
+    /// The writes of this host's ranks that its folder does not hold.
+    unsaved_writes: Mutex<HashMap<Mark, Write>>,
     /// Those that the leader has told of.
     heard_writes: Mutex<HashSet<Mark>>,
-    has_heard: Condvar,
+    /// Whether the launch had committed when this host first took part. It then has no change to accept.
+    came_late: OnceLock<bool>,
 }
 
 impl Memory {
@@ -65,6 +73,11 @@ impl Memory {
         let _watch = site.launch.inputs.as_ref().map(|_| DiskWatch::over_inputs(site.launch.timeout));
         let events = site.launch.inputs.as_deref().map(FolderEvents::watch).unwrap_or_default();
         Self { first_commit, events: events.into(), ..Self::default() }
+    }
+
+    /// Call before each attempt, with the leader's word.
+    pub fn note_attempt(&self, has_launch_committed: bool) {
+        self.came_late.get_or_init(|| has_launch_committed);
     }
 
     /// The job goes back beyond the first if a local save is lost.
@@ -86,14 +99,16 @@ pub struct Check {
     tell_leader: Box<dyn Fn(Vec<Entry>) + Send + Sync>,
     /// Keeps the thread alive that reads the ranks' logs.
     follower: Mutex<Option<Sender<()>>>,
+    roll: Mutex<Roll>,
+    has_heard: Condvar,
     is_takeover: bool,
     ranks: Vec<u32>,
     /// The Unix time before which no rank ran.
     began: Duration,
     working_folder: PathBuf,
     folder: Folder,
-    /// The real path of the one that holds it.
-    state_folder: OnceLock<Option<PathBuf>>,
+    /// The real paths of the one that holds it, and of all machines' folders there, which may be links.
+    state_folders: OnceLock<(Option<PathBuf>, Vec<PathBuf>)>,
     memory: Arc<Memory>,
     feed: Option<Arc<Feed>>,
     /// What the commit has taken, or what has been accepted in its place.
@@ -162,13 +177,23 @@ struct State {
     links: HashMap<PathBuf, bool>,
     /// What they have written in any attempt, and when.
     writes: HashMap<Mark, Write>,
-    has_new_writes: bool,
+    /// Those that the folder's file lacks, and how many records that has if this attempt has written it.
+    unsaved_writes: HashSet<Mark>,
+    saved_writes: Option<usize>,
+    /// The marks that other hosts have asked for, and that this one does not have so far.
+    questions: HashSet<Mark>,
+    /// By rank and thread.
+    tries: HashMap<(u32, u32), Try>,
+    /// By their real paths.
+    kept: HashMap<PathBuf, Kept>,
+    /// The user's file to which each of these is a hard link that the job has made.
+    aliases: HashMap<PathBuf, Named>,
+    /// Files of the job's own that it has added to after somebody else's edit.
+    spoiled: HashSet<PathBuf>,
     /// The files to look at once all ranks have ended, and how many have.
     left_paths: BTreeSet<PathBuf>,
     ended_ranks: usize,
     formerly_made: HashSet<u32>,
-    /// Since when this reading of the logs has waited for word of other hosts' writes.
-    waiting_since: Option<Instant>,
     notes: HashMap<PathBuf, (Note, Bond)>,
     committed_notes: HashMap<PathBuf, Note>,
     /// The paths whose notes have changed since the last cut, and those that have one in some cut.
@@ -176,8 +201,6 @@ struct State {
     saved_notes: HashSet<Mark>,
     /// The files that have come or gone while the ranks looked.
     signals: HashSet<Mark>,
-    /// Older empty files that ranks have opened to write too, each by its real path and by the one that its note has.
-    blanks: HashMap<PathBuf, PathBuf>,
     inherited_stdin: Option<Taken>,
     saved_stdin: Option<Taken>,
     final_stdin: Option<Taken>,
@@ -234,6 +257,8 @@ impl Check {
             is_preview: false,
             tell_leader: Box::new(tell_leader),
             follower: Mutex::default(),
+            roll: Roll::among(BTreeSet::from_iter(&layout.machine_of).len()).into(),
+            has_heard: Condvar::new(),
             is_takeover: !layout.is_whole(),
             began: first_rank.and_then(system::start_time).unwrap_or_else(unix_time),
             working_folder: std::env::current_dir().unwrap_or_default(),
@@ -245,7 +270,7 @@ impl Check {
             committed_stdin: Mutex::default(),
             has_run: site.has_committed,
             committed: OnceLock::new(),
-            state_folder: OnceLock::new(),
+            state_folders: OnceLock::new(),
             state: Mutex::default(),
             inputs,
             config,
@@ -312,13 +337,15 @@ impl Check {
     /// Names a change that has been accepted, once.
     pub fn take_notice(&self) -> Option<String> {
         let mut state = Some(self.state()).filter(|state| !state.replaced.is_empty() && !state.has_told_of_change)?;
+        let stdin = state.inherited_stdin.zip(*lock(&self.committed_stdin)).filter(|(old, now)| old != now);
         let notice = state.items.iter().find_map(|item| {
             let Item::Entry(Entry { name, digest }, _) = item else { return None };
             state.replaced.get(&name.once_loaded()).filter(|old| *old != digest)?;
-            Some(format!("{name} has changed; carrying on anyway"))
-        })?;
+            Some(name.to_string())
+        });
+        let changed = notice.or(stdin.map(|_| "standard input".into()))?;
         state.has_told_of_change = true;
-        Some(notice)
+        Some(format!("{changed} has changed; carrying on anyway"))
     }
 
     /// A rank has finished. Its result may rest on what it has read since the last vote.
@@ -331,7 +358,7 @@ impl Check {
             return Ok(());
         }
         self.check_own_files(&mut state, true)?;
-        self.check_flags(&state)?;
+        self.check_looks(&mut state, true)?;
         state.final_stdin = self.taken_stdin()?;
         drop(state);
         self.check_inputs()?;
@@ -342,6 +369,7 @@ impl Check {
     /// The attempt is over. It takes what the hosts had agreed on, and waits for no disk.
     pub fn remember(&self, list: impl FnOnce() -> Vec<Entry>) {
         lock(&self.follower).take();
+        self.end_roll();
         if self.committed.get().is_some() && !self.is_resuming() {
             let code = list().into_iter().filter(|entry| matches!(entry.name, Name::Code(..) | Name::Origin(..)));
             lock(&self.memory.uncommitted_code).extend(code.map(|entry| (entry.name, entry.digest)));
@@ -424,17 +452,28 @@ impl Check {
         self.is_resuming() && self.committed().contains_key(&Name::Reports)
     }
 
+    fn is_launchs_own(&self, file: &Named) -> bool {
+        self.is_launchs_own_at(file.real.as_ref())
+    }
+
     /// Whether a real path leads to the launch's output, its log or its state. The state folder may hold the user's files too.
-    fn is_launchs_own(&self, real: &Path) -> bool {
-        let state_folder = self.state_folder.get_or_init(|| self.folder.path.join("..").canonicalize().ok());
-        let machines = state_folder.as_ref().and_then(|folder| real.strip_prefix(folder).ok()?.iter().next()?.to_str());
-        machines.is_some_and(|name| name.starts_with("machine-")) || self.inputs.is_output_stream(real)
+    fn is_launchs_own_at(&self, real: &Path) -> bool {
+        let (whole, linked) = self.state_folders.get_or_init(|| {
+            let real = |folder: &Path| self.folder.counted(|| folder.canonicalize().ok());
+            let folders = self.folder.visible_machines().unwrap_or_default().into_iter();
+            let folders = folders.map(|machine| self.folder.sibling(machine).path).filter(|path| path.is_symlink());
+            (self.folder.path.parent().and_then(real), folders.filter_map(|path| real(&path)).collect())
+        });
+        let machines = whole.as_ref().and_then(|folder| real.strip_prefix(folder).ok()?.iter().next()?.to_str());
+        machines.is_some_and(|name| name.starts_with("machine-"))
+            || linked.iter().any(|folder| real.starts_with(folder))
+            || self.inputs.streams().any(|stream| stream == real)
     }
 
     /// The agent's path for a rank's, if that is in the container of this process.
     fn reach(&self, container: Option<u32>, path: &Path) -> PathBuf {
         let Some(pid) = container else { return path.into() };
-        Path::new(&format!("/proc/{pid}/root")).iter().chain(self.working_folder.join(path).iter().skip(1)).collect()
+        self.folder.counted(|| container::follow(pid, &container::root_of(pid), &self.working_folder.join(path)))
     }
 
     /// From the working folder if it lies in that, so that a copy of the project has its own file.

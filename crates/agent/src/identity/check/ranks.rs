@@ -10,16 +10,17 @@ use std::{io, mem};
 
 use hashferry_control::{Stamp, path_from};
 
+use super::changes::{Try, mark_of_name};
 use super::reads::Names;
 use super::{Check, State};
-use crate::identity::notes::Handed;
+use crate::identity::notes::{Handed, mark};
 use crate::identity::opens::{self, Log, Named, Record, What};
 use crate::identity::place::SearchPath;
 use crate::identity::{Name, lock};
 use crate::{Error, mailbox, system};
 
 /// Between two cuts the logs are read this often. That frees them, and tells other hosts what the job has written.
-const LOG_CHECK: Duration = Duration::from_millis(100);
+pub const LOG_CHECK: Duration = Duration::from_millis(100);
 
 /// Inside MPI, a process may join another job, whose agent must find what it has read. This is some 20,000 files.
 const KEPT_FOR_NEXT_JOB: u64 = 4 << 20;
@@ -30,7 +31,7 @@ pub struct Rank {
     pub number: u32,
     pub pid: u32,
     /// `None` if it is not watched.
-    log: Option<Log>,
+    pub log: Option<Log>,
     /// The number of the program that has joined. Lower ones are its wrappers, and higher ones its children.
     pub solver: u32,
     /// A process may have been in other jobs before. Its start lasts until this is 0.
@@ -73,9 +74,13 @@ impl Check {
         let (check, (sender, ended)) = (Arc::downgrade(self), channel());
         *lock(&self.follower) = Some(sender);
         mailbox::spawn("opens", move || {
-            while ended.recv_timeout(LOG_CHECK) == Err(RecvTimeoutError::Timeout) {
-                // A refusal is kept for the next cut.
-                let _ = check.upgrade().map(|check| check.catch_up(&mut check.state()));
+            while ended.recv_timeout(LOG_CHECK) != Err(RecvTimeoutError::Disconnected) {
+                let Some(check) = check.upgrade() else { break };
+                let state = &mut *check.state();
+                if state.has_started {
+                    // A refusal is kept for the next cut.
+                    check.answer(state, |state| check.catch_up(state).map(|()| Vec::new()).unwrap_or_default());
+                }
             }
         })
     }
@@ -121,7 +126,7 @@ impl Check {
         if is_watched {
             state.mark(Name::Opens);
         } else if self.must_be_watched() {
-            return Err(self.refuse().unwatched());
+            return Err(self.refuse().unwatched(libc::EPERM));
         } else {
             state.ranks.values_mut().for_each(|rank| rank.log = None);
         }
@@ -129,6 +134,10 @@ impl Check {
         self.with_ranks(state, |state, ranks| {
             ranks.values_mut().try_for_each(|rank| self.note_executable(state, rank))?;
             self.read_logs(state, ranks)?;
+            // A later launch may find this one's log in a folder that the job has listed.
+            for (log, rank) in self.inputs.streams().flat_map(|log| Some((log, ranks.values().next()?))) {
+                self.claim(state, mark_of_name(mark(self.shorten(log))), rank.doer(0));
+            }
             ranks.values_mut().try_for_each(|rank| {
                 self.check_decks(state, rank)?;
                 self.list_misses(state, rank)?;
@@ -140,7 +149,7 @@ impl Check {
         state.surprise.take().filter(|_| knows_all_writes).map_or(Ok(()), Err)?;
         self.check_unloaded_code(state)?;
         if knows_all_writes {
-            self.check_sizes(state)?;
+            self.check_looks(state, false)?;
         }
         state.has_started = true;
         Ok(())
@@ -148,7 +157,7 @@ impl Check {
 
     /// Lists all that the ranks have opened by now, and offers that to the leader. A refusal stands.
     pub(super) fn catch_up(&self, state: &mut State) -> Result<(), Error> {
-        if state.has_started && (state.ranks.values().any(Rank::has_news) || !state.blanks.is_empty()) {
+        if state.has_started && (state.ranks.values().any(Rank::has_news) || state.kept.len() + state.tries.len() > 0) {
             let verdict = self.with_ranks(state, |state, ranks| self.read_logs(state, ranks));
             state.refusal = state.refusal.take().or(verdict.err());
             self.offer(state);
@@ -169,12 +178,12 @@ impl Check {
 
     /// A write is logged before it happens. So whatever a read of before now depends on is in some log by now.
     fn read_logs(&self, state: &mut State, ranks: &mut BTreeMap<u32, Rank>) -> Result<(), Error> {
-        let (now, is_running) = (opens::now(), ranks.values().all(|rank| !rank.is_done));
+        let now = opens::now();
+        let mut verdict = if self.has_others() { self.learn_writers(state, ranks, now) } else { Ok(()) };
         let mut logs: Vec<_> = (ranks.values_mut().filter(|rank| rank.has_news()))
             .filter_map(|rank| Some((rank.log.as_ref()?.records().peekable(), rank)))
             .collect();
-        let (mut next, mut verdict) = (BinaryHeap::new(), Ok(()));
-        let mut places = Vec::from_iter(0..logs.len());
+        let (mut next, mut places) = (BinaryHeap::new(), Vec::from_iter(0..logs.len()));
         loop {
             for place in places.drain(..) {
                 let time = logs[place].0.peek().map(|(record, _)| record.time);
@@ -185,9 +194,7 @@ impl Check {
             let (record, end) = records.next().expect("it has been peeked at");
             rank.log.iter_mut().for_each(|log| log.skip_to(end));
             // The next launch must know what has been written, even after a refusal.
-            if verdict.is_ok()
-                || matches!(record.what, What::Wrote(..) | What::Moved(_) | What::Renamed(_) | What::Blank(_))
-            {
+            if verdict.is_ok() || matches!(record.what, What::Tries { .. } | What::Did(..) | What::Blank(_)) {
                 verdict = verdict.and(self.take(state, rank, record));
             }
             places.push(place);
@@ -195,28 +202,20 @@ impl Check {
         let kept_bytes = self.config.placed.as_ref().map_or(0, |_| KEPT_FOR_NEXT_JOB);
         let read = logs.iter_mut().flat_map(|(_, rank)| &mut rank.log);
         read.filter(|_| !self.is_preview).for_each(|log| log.free(kept_bytes));
-        self.claim_filled_blanks(state, is_running);
+        let settled = self.settle_all(state);
         self.keep_writes(state);
-        verdict
+        verdict.and(settled)
     }
 
     fn take(&self, state: &mut State, rank: &mut Rank, Record { program, what, .. }: Record) -> Result<(), Error> {
         match what {
-            What::Wrote(path, kept) => self.note_write(state, rank, program, self.shorten(path.as_ref()), kept)?,
-            What::Moved(files) => {
-                for (from, to) in files {
-                    if from.is_none_or(|from| self.is_own(state, self.shorten(from.as_ref()))) {
-                        self.note_write(state, rank, program, self.shorten(to.as_ref()), None)?;
-                    }
-                }
+            What::Tries { thread, name, old, changes } => {
+                state.tries.insert((rank.number, thread), Try { doer: rank.doer(program), name, old, changes });
             }
-            What::Linked(path) => {
-                if !rank.is_wrapper(program) {
-                    rank.drop_deck(self.shorten(path.as_ref()));
-                }
-                state.links.insert(path.into(), rank.is_wrapper(program));
+            What::Did(thread, changes) => {
+                state.tries.remove(&(rank.number, thread));
+                self.note_changes(state, rank, rank.doer(program), changes)?;
             }
-            What::Renamed(path) => self.note_name(state, rank, self.shorten(path.as_ref())),
             What::Blank(file) => self.note_blank(state, rank, program, &file)?,
             What::Joins => rank.joins_ahead = rank.joins_ahead.saturating_sub(1),
             // No commit and no result follows from it.
@@ -225,12 +224,12 @@ impl Check {
             What::Looked { file, bytes, is_again } => self.note_look(state, rank, program, &file, bytes, is_again),
             // A wrapper lists it again at each start, and what it makes of that is checked.
             What::Listed(file) if !rank.is_wrapper(program) => {
-                let pattern = self.path_of(state, &file);
-                self.note_listing(state, &pattern)?;
+                let pattern = self.path_of_note(state, &file);
+                self.note_listing(state, rank.doer(program), &pattern)?;
             }
-            What::ReadLink(file) if !rank.is_wrapper(program) => self.note_link(state, rank, &file)?,
+            What::ReadLink(file) if !rank.is_wrapper(program) => self.note_link(state, rank, program, &file)?,
             What::Missed(kind, name) if program == rank.solver => rank.names.miss(kind, name),
-            What::Failed(None, _) if self.must_be_watched() => return Err(self.refuse().unwatched()),
+            What::Failed(None, why) if self.must_be_watched() => return Err(self.refuse().unwatched(why)),
             What::Failed(Some(path), number) if !self.inputs.is_output(path.as_ref()) => {
                 return Err(self
                     .refuse()

@@ -3,19 +3,19 @@
 //! Data goes by its path. A solver's code goes by its name, since each host and each launch may keep it elsewhere.
 
 use std::collections::{HashMap, HashSet};
-use std::fs::Metadata;
 use std::hash::{BuildHasher, Hash};
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use hashferry_control::{Stamp, path_from};
 use hashferry_protocol::CodeKind;
 
+use super::changes::mark_of_name;
 use super::ranks::Rank;
 use super::{Check, State};
 use crate::identity::hashing::is_newer;
 use crate::identity::inputs::Role;
-use crate::identity::opens::{Seen, Use, is_code, is_installed, library_name};
+use crate::identity::notes::mark;
+use crate::identity::opens::{Named, Seen, Use, is_code, is_installed, library_name};
 use crate::identity::place::Place;
 use crate::identity::{ABSENT, Digest, Entry, Name, PRESENT};
 use crate::{Error, system};
@@ -79,9 +79,15 @@ impl Check {
     }
 
     pub(super) fn note_read(&self, state: &mut State, rank: &mut Rank, program: u32, seen: Seen) -> Result<(), Error> {
+        self.settle_for(state, &seen)?;
         let (path, real) = (self.path_of(state, &seen.file), self.shorten(seen.file.real.as_ref()));
+        // A link whose source the job has removed is only a move.
+        let is_there = |file: &Named| !self.is_marked(state, mark_of_name(mark(self.shorten(file.real.as_ref()))));
+        if let Some(file) = state.aliases.get(real).cloned().filter(is_there) {
+            self.note_read(state, rank, program, Seen { file, ..seen.clone() })?;
+        }
         let is_program = |(_, stamp): &(PathBuf, Stamp)| *stamp == seen.stamp;
-        if self.is_launchs_own(seen.file.real.as_ref()) || rank.programs.first().is_some_and(is_program) {
+        if self.is_launchs_own(&seen.file) || rank.programs.first().is_some_and(is_program) {
             return Ok(());
         }
         let code = match (&seen.module, library_name(seen.file.path.as_ref())) {
@@ -94,10 +100,7 @@ impl Check {
         };
         let is_found_first = code.as_ref().is_some_and(|code| rank.names.is_first(code));
         let is_output = self.inputs.is_output(&path);
-        if seen.stamp.bytes > 0 && state.blanks.contains_key(real) {
-            self.claim_filled_blanks(state, true);
-        }
-        if !state.is_input(&path) && self.is_own_by_now(state, real, &seen) {
+        if !state.is_input(&path) && self.is_own(state, real) && !self.is_filled_by_user(state, real, &seen) {
             if is_output {
                 return Ok(());
             }
@@ -118,9 +121,9 @@ impl Check {
             && !is_installed(given)
             && given.ancestors().any(|step| state.links.get(step) == Some(&true))
         {
-            self.note_deck_read(state, rank, self.shorten(given), &seen)?;
+            self.note_deck_read(state, rank, self.shorten(given), (seen.stamp, seen.digest))?;
         }
-        self.end_looks(state, &path, seen.stamp.bytes)?;
+        self.end_looks(state, &seen.file, seen.stamp.bytes)?;
         let reading = Reading { path: &path, stamp: seen.stamp, seen: Some(&seen) };
         if !rank.names.is_first((&path, program >= rank.solver)) {
             return self.watch_read(state, rank.pid, &reading).map(drop);
@@ -209,10 +212,9 @@ impl Check {
             Some(digest) => Some(digest),
             None => {
                 let path = self.reach(container, place.path.as_ref());
-                let now = self.folder.counted(|| path.metadata()).ok();
-                let is_linked = |now: &Metadata| reading.seen.is_some_and(|seen| seen.links != now.nlink());
-                // A new link sets only its `ctime`. The next vote sees to it that nothing else has changed.
-                self.digest(&path, now.filter(is_linked).map_or(stamp, Stamp::from))?
+                // The job may have touched it or linked to it since. The next vote sees to it that nothing else has changed.
+                let now = self.stamp_of(&path)?.filter(|now| reading.seen.is_some() && now.is_of_same_file(&stamp));
+                self.digest(&path, now.unwrap_or(stamp))?
             }
         };
         let digest = digest.ok_or_else(|| self.refuse().edited(path))?;

@@ -2,17 +2,20 @@
 
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use hashferry_control::Stamp;
 
+use super::changes::mark_of_touch;
 use super::reads::Reading;
 use super::{Check, State};
-use crate::identity::hashing::{Digests, is_unsettled, patiently, shows_absence, tick_of};
+use crate::identity::hashing::{digest_while, is_unsettled, patiently, shows_absence, tick_of};
 use crate::identity::inputs::{Input, Role};
+use crate::identity::notes::mark;
 use crate::identity::place::Place;
 use crate::identity::way::{has_moved, way_to};
 use crate::identity::{Digest, lock};
+use crate::system::container::real_path;
 use crate::{Error, system};
 
 /// A file or an input folder. A write shows in a rank's mappings and open files at once.
@@ -161,11 +164,31 @@ impl Check {
         }
         file.doubt.take_if(|doubt| matches!(doubt, Doubt::Until(time) if *time < began));
         // An automounter gives a disk another number at each mount.
-        let may_be_same = stamp.has_times_of(&std::mem::replace(old, stamp));
-        let has_bytes = |digest| {
-            let now = Digests::default().of(&path, stamp, &self.folder);
-            Ok(now.map_err(|error| self.refuse().unreadable(name, &error))? == Some(digest))
-        };
-        if may_be_same && file.digest.map_or(Ok(true), has_bytes)? { Ok(()) } else { Err(edited()) }
+        let earlier = std::mem::replace(old, stamp);
+        let is_touched = || Ok(file.digest.is_some() && stamp.is_of_same_file(&earlier) && self.is_touched(&path)?);
+        let has_bytes = |digest| Ok(self.bytes_now(name, &path)? == digest);
+        // Bytes that differ are quicker to find than another host's touch.
+        let is_same = (stamp.has_times_of(&earlier) || stamp.is_of_same_file(&earlier))
+            && file.digest.map_or(Ok(true), has_bytes)?
+            && (stamp.has_times_of(&earlier) || is_touched()?);
+        if is_same { Ok(()) } else { Err(edited()) }
+    }
+
+    /// The digest of a file whose times may change as it is read.
+    fn bytes_now(&self, name: &Path, path: &Path) -> Result<Digest, Error> {
+        patiently(|| digest_while(path, &self.folder, |_| true))
+            .map(Option::unwrap_or_default)
+            .map_err(|error| self.refuse().unreadable(name, &error))
+    }
+
+    /// Whether the job itself has set its times, on any host.
+    fn is_touched(&self, path: &Path) -> Result<bool, Error> {
+        let real = self.look(path, || patiently(|| real_path(path)))?;
+        let (state, touch) = (&mut *self.state(), mark_of_touch(mark(self.shorten(&real))));
+        self.catch_up(state)?;
+        if !self.is_marked(state, touch) {
+            self.with_ranks(state, |state, ranks| self.ask(state, ranks, [touch].into(), Duration::ZERO))?;
+        }
+        Ok(self.is_marked(state, touch))
     }
 }

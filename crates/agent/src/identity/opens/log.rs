@@ -1,4 +1,4 @@
-//! A tracer's log: a file in memory, which grows by one record before each call goes on.
+//! A tracer's log: a file in memory, which grows by its records of each call before the thread goes on.
 
 use std::ffi::OsString;
 use std::fs::{self, File};
@@ -19,7 +19,7 @@ use crate::system::ptrace::tracer_of;
 
 /// It has the release's protocol in its name, since a wrapper may be of another release than the agent.
 fn name() -> String {
-    format!("hashferry-opens-{}", hashferry_control::PROTOCOL_VERSION)
+    format!("hashferry-answers-{}", hashferry_control::PROTOCOL_VERSION)
 }
 
 /// The first that a tracer opens.
@@ -45,24 +45,25 @@ pub struct Record {
 #[derive(Debug, Serialize, Deserialize)]
 pub enum What {
     Read(Seen),
-    /// It has asked for the file's size, or has not found it.
+    /// It has asked for the file's size, or has not found it. Only the first two looks that find the same are logged.
     Looked {
         file: Named,
         bytes: Option<u64>,
-        /// Only the first two looks that find the same are logged.
         is_again: bool,
     },
     /// It has opened an empty file to read and to write.
     Blank(Named),
     /// Its path is a folder's, and ends in a pattern.
     Listed(Named),
-    /// It makes or removes this name, which has no link on its way.
-    Renamed(OsString),
-    /// These three have paths with no link on the way. A script that keeps its old bytes has their digest.
-    Wrote(OsString, Option<Digest>),
-    /// Each file's old and new path, of one file or of all in a folder. A draft and a file with no name have no old one.
-    Moved(Vec<(Option<OsString>, OsString)>),
-    Linked(OsString),
+    /// A thread is about to make these changes, which will show in what is at this name.
+    Tries {
+        thread: u32,
+        name: OsString,
+        old: Option<Stamp>,
+        changes: Vec<Change>,
+    },
+    /// This thread has made them. There are none if its call has failed.
+    Did(u32, Vec<Change>),
     /// The name of a library or a module has led to the system's code, or to none.
     Missed(CodeKind, String),
     /// The next folder in which its interpreter looks for modules.
@@ -79,16 +80,37 @@ pub enum What {
     ReadLink(Named),
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+/// Paths have no link on their way.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Change {
+    /// A file is new, or has lost all its old bytes.
+    Wrote(OsString),
+    /// One has been opened only to be written, and still had so many bytes, with this digest.
+    Kept(OsString, u64, Option<Digest>),
+    /// From the first path to the second.
+    Moved(OsString, OsString),
+    HardLinked(Named, OsString),
+    /// Its times or its mode have been set.
+    Touched(OsString),
+    /// This symbolic link is new.
+    Linked(OsString),
+    /// So is this name of any other kind.
+    Named(OsString),
+    Removed(OsString),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Named {
     pub path: OsString,
     pub is_relative: bool,
     /// With no link on the way.
     pub real: OsString,
+    /// The path leads elsewhere outside the rank's container. Only looks, listings and links say so.
+    pub is_inside: bool,
 }
 
-/// A file as it was just before it was opened.
-#[derive(Debug, Serialize, Deserialize)]
+/// A file as it was when it had just been opened.
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Seen {
     pub file: Named,
     pub how: Use,

@@ -1,12 +1,17 @@
 //! Records the files that a rank and its children really open.
 //!
 //! `hashferry watch` starts a tracer beside itself, and then becomes the solver. So the solver keeps its process id, its
-//! parent and its signals, under `hashferry run` and under `mpirun` alike. The tracer's `recorder` turns each of the
-//! `calls` into a line of its `log`, if the file is the user's (`whose`). It decides nothing: the agent reads the log.
+//! parent and its signals, under `hashferry run` and under `mpirun` alike. The tracer's `follower` stops the rank at its
+//! `calls`. Its `recorder` writes the kernel's answers to a `log`, if the file is the user's (`whose`). It decides nothing:
+//! the agent reads the log.
 
 mod calls;
+mod changes;
+mod follower;
 mod log;
+mod python;
 mod recorder;
+mod target;
 mod whose;
 
 use std::ffi::OsString;
@@ -18,16 +23,16 @@ use std::process::{Command, Stdio};
 
 use hashferry_control::{env, wire, write_whole};
 
-pub use self::log::{Log, Named, Record, Seen, Use, What, now};
+use self::follower::Follower;
+pub use self::log::{Change, Log, Named, Record, Seen, Use, What, now};
 pub use self::recorder::HASHED_BYTES;
 use self::recorder::Recorder;
 pub use self::whose::{DRAFTS_END, is_code, is_installed, is_of_python_or_hashferry, library_name};
+pub use crate::system::ptrace::TRACER_ROLE;
 use crate::system::{self, OWN_PROGRAM, ptrace};
 
 /// The first argument of the process that becomes a watched solver.
 pub const WATCH_ROLE: &str = "watch";
-/// That of its tracer.
-pub const TRACER_ROLE: &str = "tracer";
 
 /// The exit status of [`watch`] if the solver cannot be run, as with `env` and `timeout`.
 pub const CANNOT_START: u8 = 125;
@@ -69,17 +74,21 @@ fn start_tracer() -> io::Result<()> {
 /// Acts as the tracer that [`watch`] has started. Returns an exit status.
 pub fn serve_tracer() -> u8 {
     let serve = || {
-        ptrace::stand_apart()?;
+        // This lets all signals in, so it comes before they are blocked.
         system::prepare_for_limits();
+        ptrace::stand_apart()?;
+        // A thread that waits for a dead worker would never go on.
+        std::panic::set_hook(Box::new(|_| std::process::exit(1)));
         // It comes first, so that it has the number under which an agent seeks it.
         let log = log::Writer::new()?;
         let socket = UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
         write_whole(&socket, &wire::encode(&std::process::id()))?;
         let (pid, launchers_folders) = wire::receive(&socket)?;
-        let mut recorder = Recorder::new(pid, log, whose::Owners::new(launchers_folders));
-        let seized = ptrace::seize(pid).map_err(|error| error.raw_os_error().unwrap_or(libc::EPERM));
+        let follower = Follower::new(pid, Recorder::new(log, whose::Owners::new(launchers_folders)));
+        let follower = follower.and_then(|follower| ptrace::seize(pid).map(|()| follower));
+        let seized = follower.as_ref().map(drop).map_err(|error| error.raw_os_error().unwrap_or(libc::EPERM));
         write_whole(&socket, &wire::encode(&seized))?;
-        ptrace::follow(|thread, stop| recorder.note(thread, stop))
+        follower?.follow()
     };
     serve().is_err().into()
 }

@@ -131,6 +131,18 @@ pub fn is_installed(path: &Path) -> bool {
     path.to_string_lossy().contains("-packages/")
 }
 
+/// Whether only an installer or an importer would look for it. That holds for all but the data within a package.
+pub fn is_installers(path: &Path) -> bool {
+    let text = path.join("").to_string_lossy().into_owned();
+    text.rsplit_once("-packages/").is_some_and(|(_, rest)| Path::new(rest).iter().count() < 2 || is_loadable(path))
+}
+
+/// Python writes its cache under a name that ends in a number, and renames that.
+pub fn is_bytecode(path: &Path) -> bool {
+    let name = path.file_name().unwrap_or_default().to_string_lossy();
+    name.trim_end_matches(|letter: char| letter.is_ascii_digit()).trim_end_matches('.').ends_with(".pyc")
+}
+
 pub fn is_code(path: &Path) -> bool {
     library_name(path).is_some() || path.extension().is_some_and(|end| end == "py" || end == "sh")
 }
