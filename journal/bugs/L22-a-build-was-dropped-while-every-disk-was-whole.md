@@ -16,7 +16,7 @@
 
 - Machines that are left out are asked for their ranks and their parity, and have no deadline. That deletes the list of movers.
 - A silent holder is waited for as long as the lost work took. A launch names absent, unlisted and unreadable holders, and stops.
-- A member that lacks the room gets no ranks, or the job waits. Its stock counts once.
+- A member that lacks the room gets no ranks, or the job waits. Its stock counts once, and stops short of a full disk. Its outdated save goes before it fetches, or a host could never return to a disk of `plan`'s size.
 - Each report names its host's covers, so the leader knows at once that one was given up.
 
 The name of a save has a second frame, with its seconds of work and the names of the next eight holders. A save of 0.3.0 is taken to hold 15 minutes.

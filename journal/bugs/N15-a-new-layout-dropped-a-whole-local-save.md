@@ -12,8 +12,7 @@
 
 **Tests.** `a_crash_during_a_drain_keeps_the_local_save` in `crates/protocol/src/simulation/local_saves.rs`, and one that is now `a_machine_that_returns_fetches_only_what_the_save_has_changed` in `moved_saves.rs`. Both failed before.
 
-**It is partly back.** Since `cecc6a64`, the save follows the ranks. If the host that has returned lacks the disk for it, the job goes back to its commit, though the others hold the whole save.
-`a_disk_with_no_room_for_the_save_takes_the_job_back_to_its_commit` shows that. A host whose writes fail is left out, and the save stays. Treating a host that lacks the room likewise should mend it, and was not tried.
+**It came partly back** with `cecc6a64`, for a host that returned and lacked the disk. [That is fixed](L22-a-build-was-dropped-while-every-disk-was-whole.md): such a host gets no ranks.
 
 ## What no schedule can keep
 
