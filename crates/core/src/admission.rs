@@ -27,6 +27,20 @@ const ROUGH_SHARE_PARTS: u64 = 32;
 /// No request's number has this bit.
 const OPTIONAL_WORK: u64 = 1 << 63;
 
+/// See [`Admission::name_optional_part`].
+#[must_use]
+pub struct OptionalPart {
+    agent: Option<Arc<Agent>>,
+    request: Option<u64>,
+}
+
+impl OptionalPart {
+    /// Says that it has fitted.
+    pub fn end(self) {
+        self.agent.iter().for_each(|agent| agent.set_refusable(self.request));
+    }
+}
+
 /// The room that this rank has in memory and on disk, and whether the job is known to fit it.
 pub struct Admission {
     size: u32,
@@ -239,6 +253,13 @@ impl Admission {
     /// back to its last commit in place of stopping.
     pub fn name_optional_work(&self, name: Option<u64>) {
         self.agent.iter().for_each(|agent| agent.set_refusable(name.map(|name| name | OPTIONAL_WORK)));
+    }
+
+    /// The same within a request, which is then not refused, but comes again.
+    pub fn name_optional_part(&self, name: u64) -> OptionalPart {
+        let request = self.agent.as_ref().and_then(|agent| agent.refusable());
+        self.name_optional_work(Some(name));
+        OptionalPart { agent: self.agent.clone(), request }
     }
 
     /// The name of such work, if it has ended the last attempt.

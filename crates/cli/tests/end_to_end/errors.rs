@@ -264,6 +264,28 @@ fn an_estimate_goes_on_through_a_resize() {
 }
 
 #[test]
+fn a_point_whose_estimate_does_not_fit_is_still_answered() {
+    let scratch = Scratch::new();
+    let bonds = (0..32).map(|bond| format!("Z{} Z{}", bond % 16, (bond + 1 + bond / 16 * 3) % 16));
+    let step = (0..16).map(|qubit| (format!("X{qubit}"), 0)).chain(bonds.map(|bond| (bond, 1)));
+    let step = Vec::from_iter(step.map(|(pauli, parameter)| json!({"pauli": pauli, "parameter": parameter})));
+    let job = json!({
+        "kind": "pauli", "qubits": 16, "observable": [{"pauli": "Z2", "coefficient": 1}], "gates": vec![step; 5].concat(),
+        "parameters": [0.3, 0.35], "min_coefficient": 1e-5, "estimate": true,
+    });
+    scratch.write("job.json", job.to_string());
+    let need_bytes = scratch.json("plan job.json -n 2")["peak_rss_bytes"].as_u64().unwrap();
+    let lines = [json!([0.34, 0.39]), json!([0.5, 0.6]), json!([0.3, 0.35])];
+    let [ample, tight] = ["", &format!("--memory {need_bytes}")]
+        .map(|budget| replies(&scratch, &format!("solve job.json -n 2 {budget}"), &lines));
+    assert!((0..3).all(|line| tight[line]["gradient"] == ample[line]["gradient"]), "{tight:?}");
+    assert!(
+        ample[0]["verdict"] == "estimated" && tight[0]["verdict"] == "strayed" && tight[2] == ample[2],
+        "{tight:?}"
+    );
+}
+
+#[test]
 fn an_estimated_job_fits_the_budget_of_its_plan() {
     let scratch = Scratch::new();
     scratch.write("job.json", scratch.run("example ising-200k").stdout);

@@ -1,7 +1,7 @@
 //! The estimates of evaluations. Each rests on a propagation afresh at its own point, since pruning has removed the terms that
 //! would show what a replay lacks there.
 
-use hashferry_core::{Result, World};
+use hashferry_core::{Result, World, engine};
 
 use super::{Estimate, Verdict};
 use crate::afresh::Keeping;
@@ -68,8 +68,21 @@ impl<A: Algebra> Propagator<A> {
             return Ok(());
         }
         let most_pairs = most_pairs(self.known_summary().map_or(0, |summary| summary.pairs));
-        let keeping = if self.serves_requests() { Keeping::UntilNextPoint } else { Keeping::ForGood };
-        self.gather_evidence(world, point, Some(most_pairs), keeping).map(drop)
+        if !self.serves_requests() {
+            return self.gather_evidence(world, point, Some(most_pairs), Keeping::ForGood).map(drop);
+        }
+        // No count covers a request's point. If its propagation does not fit, it is answered without one.
+        let name = self.name_of_evidence(point);
+        let (outgrown, part) =
+            (engine::admission(world).outgrown_work(), engine::admission(world).name_optional_part(name >> 1));
+        if world.broadcast_value(&outgrown)? == Some(name >> 1) {
+            engine::notify(world, "a point's estimate does not fit in memory, so it has only its bound")?;
+            self.remember(world, name, &Propagation::default(), Keeping::UntilNextPoint)?;
+        } else {
+            self.gather_evidence(world, point, Some(most_pairs), Keeping::UntilNextPoint)?;
+        }
+        part.end();
+        Ok(())
     }
 
     /// One that has been given up is remembered with no estimate.
