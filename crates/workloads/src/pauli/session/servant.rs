@@ -102,17 +102,26 @@ impl<'a> Servant<'a> {
         Ok(NotesName::of(&self.hasher))
     }
 
-    /// Within notes, further orders are on their way.
-    fn save_again(&mut self, world: &mut World) -> Result<()> {
-        if self.is_within_notes { Ok(()) } else { self.propagator.commit(world) }
+    /// The rest of a half note may never come. A client that lives hears that it is missing, and sends it again.
+    pub fn save_again(&mut self, world: &mut World) -> Result<()> {
+        self.drop_half_note(world)?;
+        self.propagator.commit(world)
+    }
+
+    fn drop_half_note(&mut self, world: &mut World) -> Result<()> {
+        if std::mem::take(&mut self.is_within_notes) && self.unkept.take().is_some() {
+            self.write_notes(world, self.whole_notes.bytes, Vec::new())?;
+        }
+        Ok(())
     }
 
     /// Only the client that has read the terms may keep their answer. Another knows older notes, and would write over
     /// the steps that it has missed. And half a note must not be left for it to find.
     pub fn note_id(&mut self, world: &mut World, id: u64) -> Result<()> {
         let is_same_client = std::mem::replace(&mut self.next_id, id.wrapping_add(1)) == id;
-        if !is_same_client && self.unkept.take().is_some() && std::mem::take(&mut self.is_within_notes) {
-            self.write_notes(world, self.whole_notes.bytes, Vec::new())?;
+        if !is_same_client {
+            self.drop_half_note(world)?;
+            self.unkept = None;
         }
         Ok(())
     }

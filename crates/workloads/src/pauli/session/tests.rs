@@ -44,6 +44,9 @@ pub fn converse(job: &PauliJob, lines: &[Value], processes: u32, losses: &[usize
     (replies, sizes)
 }
 
+/// It stands for a commit that the job needs while a lone rank waits.
+const WANTS_COMMIT: &[u8] = &[];
+
 /// They take a request with its id, and whether to start anew before it.
 type Ranks<'a> = &'a dyn Fn((u64, Vec<u8>), bool) -> Option<Vec<u8>>;
 
@@ -61,6 +64,11 @@ fn with_ranks<T>(job: &PauliJob, processes: u32, launcher: impl FnOnce(Ranks<'_>
             let request = (world.rank() == 0).then(|| taken.lock().unwrap().recv().ok()).flatten();
             let request = world.broadcast_value(&request)?;
             let Some(Some((id, bytes))) = request else { return Ok(request.is_some()) };
+            if bytes == WANTS_COMMIT {
+                servant.save_again(world)?;
+                reports.send(Some(Vec::new())).unwrap();
+                continue;
+            }
             servant.note_id(world, id)?;
             let report = servant.obey(world, Request::decode(&bytes))?;
             if world.rank() == 0 {
@@ -445,4 +453,31 @@ fn a_stored_answer_has_the_errors_that_the_job_asks_for_whatever_its_client_does
             assert_eq!(with_ranks(served, 1, |ranks| visit(own, ranks, 0, &lines).1), expected);
         }
     }
+}
+
+/// A host joins before each order of a long step in turn.
+#[test]
+fn a_commit_between_the_pieces_of_a_note_waits_for_no_client_and_holds_no_half_note() {
+    let grown = job(&json!({"max_weight": 2, "min_coefficient": 1e-9}), &[rotation(5)]);
+    let line = json!({"grow": vec![json!({"pauli": "X2 Y3", "angle": 0.01}); 2500], "at": "start"});
+    let (calm, sizes) = converse(&grown, std::slice::from_ref(&line), 1, &[]);
+    let mut notes_again = 0;
+    for joined in 0..sizes.len() as u64 {
+        with_ranks(&grown, 1, |ranks| {
+            let mut ids = 0..;
+            let mut ask = |request| {
+                let id = ids.next()?;
+                if id == joined {
+                    ranks((id, WANTS_COMMIT.into()), false);
+                }
+                ranks((id, request), false)
+            };
+            let mut client = Dialogue::begin(grown.clone(), Input::default(), &mut ask, &drop).unwrap();
+            client.standing(false).unwrap();
+            assert_eq!(reply_to(&mut client, &line).unwrap(), calm[0]);
+            notes_again += usize::from(ids.start > sizes.len() as u64);
+            assert_eq!(visit(&grown, ranks, 1000, &[]).0, 1);
+        });
+    }
+    assert!(notes_again > 0, "no commit has taken the place of a half note");
 }
