@@ -176,11 +176,7 @@ impl Desk {
         let is_gone = |seat: &Seat| seat.link.is_err_and(|since| now - since >= SEAT_GRACE);
         let mut lost = self.dismiss(|seat| is_gone(seat) || named == Turn::Finished(seat.client));
         if let Some(turns) = &mut self.turns {
-            turns.tend(
-                named,
-                self.seats.iter().map(|seat| (seat.client, seat.is_listening() && seat.waits_for_desk())),
-                now,
-            );
+            turns.tend(named, &self.seats, now);
         }
         for seat in &mut self.seats {
             seat.tend(now);

@@ -2,9 +2,13 @@
 //!
 //! The desk decides, and the directive repeats that before the client is served. So the next desk knows.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+
+use super::seat::Seat;
+use crate::bounds::SEAT_GRACE;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub enum Turn {
@@ -60,27 +64,30 @@ impl Turns {
         }
     }
 
-    /// `seats` has the desk's clients in order, each with whether it waits for the desk and takes its replies.
-    pub(super) fn tend(&mut self, named: Turn, seats: impl Iterator<Item = (u64, bool)> + Clone, now: Duration) {
+    pub(super) fn tend(&mut self, named: Turn, seats: &VecDeque<Seat>, now: Duration) {
         self.named = named;
-        let mut place = None;
+        let is_waiting = |seat: &&Seat| seat.is_listening() && seat.waits_for_desk();
+        let place = seats.iter().position(|seat| Some(seat.client) == self.own.holder());
         if let Turn::Held { client, silent_seconds } = &mut self.own {
-            place = seats.clone().position(|(other, _)| other == *client);
-            let is_busy = seats.clone().any(|seat| seat == (*client, true));
+            let seat = place.map(|place| &seats[place]);
+            let is_busy = seat.filter(is_waiting).is_some();
             if std::mem::replace(&mut self.was_busy, is_busy) || is_busy {
                 self.silence = (now, Duration::ZERO);
             }
             let silence = (now - self.silence.0 + self.silence.1).min(self.timeout);
-            (*silent_seconds, self.was_seated) = (silence.as_secs(), self.was_seated || place.is_some());
-            if (self.was_seated && place.is_none()) || named == Turn::Finished(*client) {
+            // If its link has closed, the next desk owes it no more time to call again than this one does.
+            let has_hung_up = seat.is_some_and(|seat| seat.link.is_err());
+            let least_silence = if has_hung_up { self.timeout.saturating_sub(SEAT_GRACE) } else { Duration::ZERO };
+            *silent_seconds = silence.max(least_silence).as_secs();
+            self.was_seated |= seat.is_some();
+            if (self.was_seated && seat.is_none()) || named == Turn::Finished(*client) {
                 self.own = Turn::Free;
             } else if silence < self.timeout {
                 return;
             }
         }
-        let mut in_turn = seats.clone().skip(place.unwrap_or(0)).chain(seats);
-        if let Some((client, _)) = in_turn.find(|(_, is_waiting)| *is_waiting) {
-            (self.own, self.was_busy, self.was_seated) = (Turn::of(client), true, true);
+        if let Some(next) = seats.range(place.unwrap_or(0)..).chain(seats).find(is_waiting) {
+            (self.own, self.was_busy, self.was_seated) = (Turn::of(next.client), true, true);
         }
     }
 

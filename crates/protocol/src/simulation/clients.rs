@@ -11,6 +11,7 @@ use hashferry_store::Epoch;
 
 use super::rules::running;
 use super::world::{Checked, TIMEOUT, World, millis};
+use crate::bounds::SEAT_GRACE;
 use crate::mutation::{Mutation, plant};
 use crate::{Allowance, Ask, Backlog, Bytes, Desk, Link, Opening, Refusals, Session, Shown, ToClient, Turns, Wish};
 
@@ -304,9 +305,9 @@ fn a_client_keeps_its_turn_through_restarts_and_broken_links() {
 }
 
 impl Service {
-    /// Client 0 has the turn and a reply, and the others have yet to call.
-    fn with_a_holder(seed: u64) -> Self {
-        let mut service = Self::new(seed, true, 1);
+    /// Client 0 has the turn and a reply. It is away now, and the others begin to call.
+    fn with_a_holder(seed: u64, turn_timeout: Duration) -> Self {
+        let mut service = Self { turn_timeout, ..Self::new(seed, true, 1) };
         service.clients[1..].iter_mut().for_each(|client| client.is_away = true);
         while service.clients[0].replies == 0 {
             service.run(service.steps + 1).unwrap();
@@ -335,7 +336,7 @@ impl Service {
 
 /// The newcomers reach the next desk first.
 fn keeps_turn_from_newcomers(seed: u64) -> bool {
-    let mut service = Service::with_a_holder(seed);
+    let mut service = Service::with_a_holder(seed, TIMEOUT);
     service.clients.iter_mut().for_each(|client| client.is_away = true);
     service.world.destroy(seed as u16 % 2);
     service.await_new_desk();
@@ -357,8 +358,7 @@ fn a_fault_gives_no_newcomer_the_turn() {
 #[test]
 fn the_turn_passes_at_once_if_its_holder_has_told_any_host_that_it_has_ended() {
     for witness in 1..5 {
-        let mut service = Service::with_a_holder(witness.into());
-        service.turn_timeout = 100 * TIMEOUT;
+        let mut service = Service::with_a_holder(witness.into(), 100 * TIMEOUT);
         service.world.destroy(0);
         service.world.agent(witness).unwrap().node.note_finished_client(0);
         service.await_new_desk();
@@ -368,8 +368,9 @@ fn the_turn_passes_at_once_if_its_holder_has_told_any_host_that_it_has_ended() {
 
 #[test]
 fn restarts_do_not_begin_the_wait_for_an_absent_holder_anew() {
-    let mut service = Service::with_a_holder(1);
-    service.turn_timeout = Duration::from_secs(6);
+    let mut service = Service::with_a_holder(1, Duration::from_secs(6));
+    // Its link never closes.
+    (service.clients[0].is_away, service.clients[0].is_asleep) = (false, true);
     let waits = (0..3).map(|_| {
         service.world.kill_rank(2);
         service.await_new_desk();
@@ -379,8 +380,17 @@ fn restarts_do_not_begin_the_wait_for_an_absent_holder_anew() {
 }
 
 #[test]
+fn nor_does_one_lengthen_the_wait_for_a_holder_that_has_hung_up() {
+    let mut service = Service::with_a_holder(1, 100 * TIMEOUT);
+    assert!(service.await_other(millis(500)).is_none());
+    service.world.destroy(0);
+    service.await_new_desk();
+    assert!(service.await_other(SEAT_GRACE + millis(500)).is_some());
+}
+
+#[test]
 fn a_holder_that_asks_nothing_gives_way_after_the_timeout_and_gets_the_turn_again() {
-    let mut service = Service::with_a_holder(1);
+    let mut service = Service::with_a_holder(1, TIMEOUT);
     (service.clients[0].is_away, service.clients[0].is_asleep) = (false, true);
     assert!(service.await_other(2 * TIMEOUT).is_some_and(|time| time >= TIMEOUT - millis(100)));
     service.clients[0].is_asleep = false;
