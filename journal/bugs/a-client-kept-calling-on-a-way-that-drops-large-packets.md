@@ -14,6 +14,6 @@ The trial now stands still for 6.8 to 7.0 s in three runs, with no restart.
 
 **What failed.** At first the calls stayed padded until one opened. A client with no sound way at all then never got back to the host, though short lines would have passed.
 
-**Still open.** If every way drops large packets, a client with a long line waits for ever, and says nothing.
+If every way drops large packets, the client [gives up and says why](H25-a-client-hung-or-gave-the-wrong-cause.md).
 
 **Test.** `so_does_one_whose_way_to_that_host_drops_large_packets`, in `crates/cli/tests/end_to_end/faults/clients.rs`.

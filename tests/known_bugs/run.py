@@ -25,7 +25,6 @@ RACES = {
 }
 # These take over half a minute, or a gigabyte of memory.
 SLOW = {
-    "a_client_waits_for_ever_if_no_large_packet_passes",
     "a_job_that_is_hit_often_crawls",
     "a_job_that_is_hit_often_gives_up",
     "build_is_not_saved_on_a_small_disk",
