@@ -70,6 +70,7 @@ mod simulation;
 mod slowness;
 mod standstills;
 mod steps;
+mod storage;
 mod strain;
 mod strangers;
 mod strides;
@@ -112,5 +113,6 @@ pub use serving::{
     Run, SeatCount, Session, Shown, ToClient, Turn, Turns, Whereabouts, Wish,
 };
 pub use shares::Shares;
+pub use storage::{Sight, Witness};
 pub use strain::Strain;
 pub use totals::Totals;

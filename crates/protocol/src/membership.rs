@@ -9,6 +9,7 @@ use hashferry_store::{Epoch, Findings};
 use super::common::Pool;
 use super::health::{Health, Sickness};
 use super::layout::Layout;
+use super::leader::NOT_SHOWN;
 use super::message::{CrewState, Ident, MachineState, Report, Surveyed, Work};
 use super::mutation::Mutation;
 use super::patience::is_notable;
@@ -46,6 +47,8 @@ pub struct Membership {
     pub health: Health,
     /// The agents outside the last attempt that keep falling silent.
     pub unsteady: Vec<Ident>,
+    /// The first of the largest group that has shown one shared storage, which is the job's.
+    pub storage: Option<crate::Witness>,
     /// When each machine last entered an attempt with a folder that had no vote.
     pub enrolled: BTreeMap<u16, Duration>,
     /// The leader has found the job idle and well, and nothing has changed since.
@@ -91,6 +94,7 @@ impl Membership {
             was_missed: false,
             health: Health::default(),
             unsteady: Vec::new(),
+            storage: None,
             enrolled: BTreeMap::new(),
             is_quiet: false,
             pools: Pools::default(),
@@ -201,6 +205,7 @@ impl Membership {
     /// Why the job should do without a machine that is there.
     pub fn excuse(&self, report: &Report, now: Duration) -> Option<String> {
         let sickness = report.disk_failure.as_ref().map(ToString::to_string);
+        let sickness = sickness.or_else(|| self.lacks_storage(report).then(|| NOT_SHOWN.into()));
         let sickness = sickness.or_else(|| self.health.excuse(report.from, now));
         let sickness =
             sickness.or_else(|| self.unsteady.contains(&report.from).then(|| "it keeps falling silent".into()));

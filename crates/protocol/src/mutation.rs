@@ -79,6 +79,8 @@ pub enum Mutation {
     SkipToken,
     /// Let a lone host with an empty folder start a job that others could have joined.
     FoundUnasked,
+    /// Take in a machine that has not shown that it sees the shared storage.
+    TrustAnyStorage,
     /// One of the store's.
     #[cfg(test)]
     Store(StoreMutation),

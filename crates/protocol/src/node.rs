@@ -2,6 +2,7 @@
 
 mod clients;
 mod hosts;
+mod storage;
 mod watching;
 
 use std::cmp::Reverse;
@@ -300,7 +301,7 @@ impl Node {
 
     /// The same, unless the others can do without this machine.
     pub fn lose_disk(&mut self, error: Error) {
-        if self.config.shared_storage || self.config.why_all_are_needed().is_some() {
+        if self.config.why_all_are_needed().is_some() {
             return self.fail(error);
         }
         self.member.report.disk_failure.get_or_insert(error);

@@ -9,7 +9,7 @@ use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
 use std::thread::Builder;
 use std::time::{Duration, Instant};
 
-use hashferry_protocol::{CrewView, HostList, Surveyed, stop_patience};
+use hashferry_protocol::{CrewView, HostList, Surveyed, Witness, stop_patience};
 use hashferry_store::{
     BLOCK_BYTES, Disk, Done, Epoch, Folder, Inventory, Job, JobRunner, NoDisk, RealDisk, Seat, StallDetector, Standing,
     Stock, is_full, measure_write_speed,
@@ -33,6 +33,7 @@ enum Task {
     ListWithoutRanks(Epoch, Arc<Check>),
     MeasureWriteSpeed,
     LookAtFiles(Epoch, u64),
+    LookForMark(Witness),
     Lend(Epoch, Surveyed),
     DropStock,
     StoreHosts(Arc<HostList>),
@@ -87,16 +88,8 @@ pub struct DiskThread {
     /// What the folder's files took at the last survey, or when they were last measured.
     pub folder_bytes: Arc<AtomicU64>,
     pub write_speed: Option<u64>,
-}
-
-/// What to say if no other machine's folder shows. It is no error, since a network file system may be slow to show one.
-fn not_shared_warning(site: &Site) -> Option<String> {
-    let dir = site.dir.as_ref().filter(|_| site.launch.shared_storage && site.hosts.len() > 1)?;
-    Some(format!(
-        "{} shows no other machine's folder. If it is on a local disk, leave out --shared-storage, or commits have no \
-         second copy",
-        dir.display()
-    ))
+    /// That of the folder's lock.
+    pub mark: Option<u32>,
 }
 
 fn free_bytes_at(folder: &Folder) -> u64 {
@@ -130,7 +123,16 @@ impl DiskThread {
         })?;
         let stall_detector = StallDetector::new(folder.calls.clone());
         let stock = Stock::new(folder.clone(), Arc::default());
-        Ok(Self { jobs, presence, stall_detector, folder, stock, folder_bytes: Arc::default(), write_speed: None })
+        Ok(Self {
+            jobs,
+            presence,
+            stall_detector,
+            folder,
+            stock,
+            folder_bytes: Arc::default(),
+            write_speed: None,
+            mark: None,
+        })
     }
 
     fn start_with(fixtures: &Fixtures, life: u64, left: &mut Legacy) -> io::Result<(Self, Standing)> {
@@ -174,7 +176,6 @@ impl DiskThread {
             inbox: fixtures.inbox.clone(),
             tell: Box::new(move |what| _ = outbox.send(ToLauncher::Event(Event::Notice(format!("on {host}, {what}"))))),
             note_host: Box::new(renumber::note_host(site)),
-            not_shared: not_shared_warning(site),
             newer_folders: NewerFolders::beside(site)?,
             free_bytes: site.dir.is_some().then(|| fixtures.free_bytes.clone()),
             capacity_bytes: fixtures.capacity_bytes.clone(),
@@ -190,13 +191,13 @@ impl DiskThread {
         folder.calls.spare_this_thread();
         let (folder_bytes, stock) = (worker.folder_bytes.clone(), worker.runner.stock.clone());
         let ((jobs, queue), (present, presence)) = (channel(), channel());
-        let legacy = fixtures.legacy.clone();
+        let (legacy, mark) = (fixtures.legacy.clone(), lock.as_ref().and_then(Lock::mark));
         Builder::new().name("disk".into()).spawn(move || {
             let _held = (lock, present);
             let left = worker.run(&queue);
             let _ = legacy.lock().map(|mut legacy| *legacy = left);
         })?;
-        Ok((Self { jobs, presence, stall_detector, folder, stock, folder_bytes, write_speed: None }, standing))
+        Ok((Self { jobs, presence, stall_detector, folder, stock, folder_bytes, write_speed: None, mark }, standing))
     }
 
     /// After a failure, which has been reported, jobs are dropped.
@@ -210,6 +211,10 @@ impl DiskThread {
 
     pub fn look_at_files(&self, epoch: Epoch, look: u64) {
         let _ = self.jobs.send(Task::LookAtFiles(epoch, look));
+    }
+
+    pub fn look_for_mark(&self, witness: Witness) {
+        let _ = self.jobs.send(Task::LookForMark(witness));
     }
 
     /// This only reads, so it is done even after a failure.
@@ -274,7 +279,6 @@ struct Worker {
     inbox: Mailbox<Input>,
     tell: Box<dyn Fn(String) + Send>,
     note_host: Box<dyn Fn() + Send>,
-    not_shared: Option<String>,
     newer_folders: Option<NewerFolders>,
     /// `None` if nothing is stored.
     free_bytes: Option<Arc<AtomicU64>>,
@@ -353,6 +357,7 @@ impl Worker {
                     self.check_files()?;
                     self.inbox.send(Input::LookedAtFiles(epoch, look));
                 }
+                Ok(Task::LookForMark(witness)) => self.look_for_mark(witness)?,
                 Ok(Task::Lend(epoch, commits)) => lend(&self.folder, &self.inbox, epoch, commits),
                 Ok(Task::StoreHosts(list)) if self.free_bytes.is_some() => stored_hosts::store(&self.folder, &list)?,
                 Ok(Task::StoreHosts(_)) => {}
@@ -401,12 +406,6 @@ impl Worker {
             }
         }
         if matches!(job, Job::Open { .. }) {
-            // By now the other members have made their folders.
-            if let Some(warning) = self.not_shared.take()
-                && self.folder.visible_machines()?.len() == 1
-            {
-                (self.tell)(warning);
-            }
             self.folder.counted(&self.note_host);
         }
         if let Job::Survey { absent, .. } = &job {
@@ -445,6 +444,15 @@ impl Worker {
         let standing = self.runner.standing();
         self.seat = standing.seats.first().cloned();
         self.inbox.send(Input::Disk { life: self.life, result: Ok((epoch, done, standing)) });
+        Ok(())
+    }
+
+    fn look_for_mark(&self, witness: Witness) -> io::Result<()> {
+        let theirs = self.folder.sibling(witness.machine).path;
+        let is_found = self.folder.counted(|| lock::has_mark(&theirs, witness.sight.mark));
+        // A mount that has just come shows the mark, and hides this machine's own folder.
+        self.folder.check_held()?;
+        self.inbox.send(Input::LookedForMark { life: self.life, found: is_found.then_some(witness) });
         Ok(())
     }
 

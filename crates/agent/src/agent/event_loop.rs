@@ -5,6 +5,7 @@ mod check;
 mod clients;
 mod hosts;
 mod parity;
+mod storage;
 mod timelines;
 mod watching;
 
@@ -61,6 +62,7 @@ pub struct Agent<'a> {
     has_rank_0_just_asked: bool,
     timelines: timelines::Timelines,
     watching: watching::Watching,
+    mark_search: storage::MarkSearch,
     failed_disk: Option<FailedDisk>,
     lender: Option<Lender>,
     /// The pass over its stock that is under way.
@@ -106,6 +108,7 @@ impl<'a> Agent<'a> {
         let status_writer = StatusWriter::start(site, failure.is_none().then_some(&disk_thread.folder), &standing)?;
         let mut node = Node::new(config.clone(), life, standing, site.setback.clone(), Duration::ZERO);
         node.forgive(site.forgiven);
+        disk_thread.mark.inspect(|mark| node.show_mark(*mark));
         let mut agent = Self {
             mesh: (!listeners.is_empty()).then(mesh).transpose()?,
             status_writer,
@@ -114,6 +117,7 @@ impl<'a> Agent<'a> {
             has_rank_0_just_asked: false,
             timelines: Default::default(),
             watching: Default::default(),
+            mark_search: Default::default(),
             node,
             attempt: None,
             last_crew: None,
@@ -263,6 +267,7 @@ impl<'a> Agent<'a> {
         }
         self.follow_roles(now);
         self.deliver_replies(now);
+        self.look_for_mark(now);
         self.mesh.iter_mut().for_each(|mesh| mesh.flush(now));
         self.status_writer.note(&self.node, now);
         self.stage.follow(self.node.directive().is_running(), now);
@@ -742,6 +747,8 @@ impl<'a> Agent<'a> {
                     (_, news) => self.hear_rank_0(news, now),
                 }
             }
+            Input::LookedForMark { life, .. } if life != self.endpoint.me.life => {}
+            Input::LookedForMark { found, .. } => self.note_look_for_mark(found),
             Input::WriteSpeed(speed) => self.disk_thread.write_speed = Some(speed),
             Input::LookedAtFiles(epoch, look) => {
                 self.node
@@ -779,6 +786,10 @@ impl<'a> Agent<'a> {
                 self.fixtures.site.setback = Some(Setback { count, culprit, is_crash: false });
                 self.fixtures.site.forgiven = directive.experience.forgiven;
                 self.exit = Some(Exit::Reboot);
+            }
+            // Shared storage is as full for all the others.
+            (true, _) if is_full(error) && config.shared_storage => {
+                self.fail(ErrorKind::Resumable, &format!("the disk is full: {error}"))
             }
             (true, _) if is_full(error) => self.lose_disk(&format!("the disk is full: {error}")),
             (true, _) => self.lose_disk(&format!("the disk has failed: {error}")),

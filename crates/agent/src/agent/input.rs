@@ -43,6 +43,10 @@ pub enum Input {
     WriteSpeed(u64),
     /// It has taken this look at an attempt's files.
     LookedAtFiles(Epoch, u64),
+    LookedForMark {
+        life: u64,
+        found: Option<hashferry_protocol::Witness>,
+    },
     /// It has surveyed the folder for an attempt of other machines.
     Lent(Epoch, Surveyed, Arc<Inventory>),
     Checked(Epoch, io::Result<()>),

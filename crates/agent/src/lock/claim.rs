@@ -52,6 +52,12 @@ pub fn may_be_in(folder: &Path) -> bool {
     claims_in(&[folder.into()], false).map_or(true, |claims| !claims.is_empty())
 }
 
+/// Whether the folder shows the claim of the lock with this mark.
+pub fn has_mark(folder: &Path, mark: u32) -> bool {
+    claims_in(&[folder.into()], false)
+        .is_ok_and(|claims| claims.iter().any(|claim| claim.field(NONCE).parse() == Ok(mark)))
+}
+
 /// Whether there are claims, and none is touched or removed for as long as a living one would be.
 pub fn are_all_frozen(folders: &[PathBuf]) -> bool {
     let look = || {

@@ -16,7 +16,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::mpsc::channel;
 
-pub use claim::are_all_frozen;
+pub use claim::{are_all_frozen, has_mark};
 use fence::FencedDisk;
 pub use file::{LOCK, LockedFile, is_in_use};
 use hashferry_store::{Disk, Folder, RealDisk, at};
@@ -36,6 +36,11 @@ impl Lock {
     /// Whether the disk was too full for an empty file.
     pub fn is_cramped(&self) -> bool {
         self.lease.as_ref().is_some_and(|lease| lease.is_cramped)
+    }
+
+    /// The random number in the names of its claims, by which other hosts can [find them](has_mark).
+    pub fn mark(&self) -> Option<u32> {
+        self.lease.as_ref().map(|lease| lease.tenure.nonce)
     }
 
     /// The disk, for as long as the folder is this launch's.

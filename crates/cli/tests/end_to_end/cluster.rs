@@ -238,9 +238,10 @@ fn lost_folders_are_named_by_their_own_hosts_paths() {
 }
 
 #[test]
-fn shared_storage_that_is_not_shared_is_pointed_out() {
-    for finished in on_four_hosts(|_| "--shared-storage") {
-        finished.expect(0, &["shows no other machine's folder"]);
+fn shared_storage_that_is_not_shared_gets_no_commit() {
+    for finished in on_four_hosts(|_| "--shared-storage --timeout 3s --max-restarts 0") {
+        let log = finished.expect(75, &["does not show the folder of", "leave out --shared-storage"]).stderr;
+        assert!(!log.contains("started"), "{log}");
     }
 }
 

@@ -22,6 +22,7 @@ mod seating;
 mod slow;
 mod stake;
 mod stop;
+mod storage;
 mod summary;
 mod survey;
 
@@ -34,6 +35,8 @@ use hashferry_store::Epoch;
 use joins::Joins;
 pub use loans::Loans;
 use seating::Seating;
+pub use storage::NOT_SHOWN;
+use storage::StorageSearch;
 
 use super::layout::Layout;
 use super::membership::{Entry, Membership};
@@ -83,6 +86,7 @@ pub struct Leader {
     /// That of the last attempt which has carried the job.
     proven_layout: Option<Arc<Layout>>,
     seating: Seating,
+    storage_search: StorageSearch,
     patience: Patience,
     slowness: Slowness,
     /// When it last judged the members, and since when it has been awake and in a majority.
@@ -137,6 +141,7 @@ impl Leader {
             last_layout: None,
             proven_layout: None,
             seating: Seating::default(),
+            storage_search: StorageSearch::default(),
             patience: Patience::default(),
             slowness: Slowness::default(),
             last_look: now,
@@ -188,6 +193,7 @@ impl Leader {
             return;
         }
         self.count_heads(now);
+        self.follow_storage(now);
         let must_look = std::mem::take(&mut self.membership.was_missed) || is_beat;
         let sentence = must_look.then(|| self.judge_members(now)).flatten();
         self.learn(now, is_beat);
@@ -505,6 +511,7 @@ impl Leader {
             .filter(|report| report.heard.1 >= self.directive.first_serial)
             // One that has been let go is heard once more, and then no longer asks to leave.
             .filter(|report| !self.directive.drained.contains(&report.from))
+            .filter(|report| !self.membership.lacks_storage(report))
             .collect();
         // When a leader is lost, the others notice within a beat of each other. Only then is it clear who is left.
         let has_settled = now - self.since > config.lull();
@@ -560,7 +567,7 @@ impl Leader {
                     self.directive.probations = self.membership.health.exact_sentences(now);
                     return Turn::Stay;
                 }
-                self.directive.excuses = excused;
+                self.directive.excuses = excused.into_iter().chain(self.excuse_unshown(now)).collect();
                 let counter =
                     here.iter().map(|it| it.standing.promised.max(it.last_epoch)).fold(self.last_counter, u64::max);
                 let members = Vec::from_iter(here.iter().map(|report| report.from));
@@ -584,7 +591,7 @@ impl Leader {
             return Turn::Stay;
         }
         let why = too_few.cloned().or_else(|| recovery::why_wait(config, &here));
-        let mut culprit = self.first_away(&away, why.as_ref());
+        let mut culprit = self.name_unshown(self.first_away(&away, why.as_ref()), now);
         culprit.detail.extend(self.why_no_rebuild(&here).map(|why| format!("; {why}")));
         let refusal_of =
             |machine: &u16| Some((*machine, here.iter().find_map(|report| report.refusals.get(machine))?.clone()));
@@ -637,7 +644,10 @@ impl Leader {
         let silence = self.membership.silence(machine, now).min(outage_end.map_or(Duration::MAX, |end| now - end));
         let may_judge = has_settled || was_missed || Some(machine) == suspect;
         let has_cost_enough = silence >= self.directive.patience(&self.config) || self.has_flapped_enough(machine, now);
-        (was_missed && entry.is_none()) || self.are_drained(&[machine]) || (may_judge && has_cost_enough)
+        (was_missed && entry.is_none())
+            || self.are_drained(&[machine])
+            || self.is_unshown_for_long(machine, now)
+            || (may_judge && has_cost_enough)
     }
 
     /// With every machine here, waiting mends neither another job nor a lost commit that the job has not built again.

@@ -47,6 +47,8 @@ pub struct Directive {
     pub reserves: usize,
     /// The run that the leader has taken part in. The agents of another do not follow it.
     pub run: Option<Epoch>,
+    /// Only on shared storage.
+    pub witness: Option<crate::Witness>,
     pub audience: Audience,
     /// Agents whose folders hold another history, each with the reason.
     pub turned_away: Vec<(Ident, String)>,

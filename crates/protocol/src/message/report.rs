@@ -39,6 +39,8 @@ pub struct Report {
     pub pauses: u32,
     /// For how long its disk has left a call unanswered, once that is over a lull.
     pub disk_silence: Duration,
+    /// Only on shared storage.
+    pub sight: Option<crate::Sight>,
     pub work: Option<Work>,
     pub vitals: Option<Box<crate::Vitals>>,
     /// Its `--dir`.

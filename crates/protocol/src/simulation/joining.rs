@@ -49,7 +49,12 @@ impl World {
     }
 
     pub fn job_dir(&self, host: u16) -> PathBuf {
-        if host < self.config.machines() { "job".into() } else { format!("job-of-{host}").into() }
+        let is_shared = self.config.shared_storage && !self.mounting.bare.contains(&host);
+        if is_shared || (host < self.config.machines() && !self.config.shared_storage) {
+            "job".into()
+        } else {
+            format!("job-of-{host}").into()
+        }
     }
 
     pub fn folder(&self, host: u16) -> PathBuf {
@@ -107,10 +112,10 @@ impl World {
     }
 
     /// Its folder gets the new number.
-    fn boot_in_place(&mut self, host: u16, list: Arc<HostList>, place: u16) {
+    pub fn boot_in_place(&mut self, host: u16, list: Arc<HostList>, place: u16) {
         let old = self.folder(host);
         self.joining.places.insert(host, place);
-        if self.folder(host) != old {
+        if self.folder(host) != old && !self.config.shared_storage {
             let mut files = self.files.lock().unwrap();
             let (content, was_harmed) = (files.back_up(&old), files.is_harmed);
             files.wipe(&old);

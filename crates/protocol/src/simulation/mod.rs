@@ -29,6 +29,8 @@ mod late_copies;
 mod layouts;
 mod loans;
 mod local_saves;
+mod mounting;
+mod mounts;
 mod moved_saves;
 mod moves;
 mod neighbours;

@@ -151,7 +151,7 @@ fn a_job_that_needs_that_machine_stops_with_the_disks_error() {
         (5, &[1, 3], |_| {}),
         (5, &[0, 1, 2, 3, 4], |_| {}),
         (5, &[1], |world| world.config.means.room_bytes = 2),
-        (5, &[1], |world| world.config.shared_storage = true),
+        (5, &[0, 1, 2, 3, 4], |world| world.config.shared_storage = true),
     ];
     for (machines, sick, adjust) in cases {
         let mut world = running(machines, adjust);

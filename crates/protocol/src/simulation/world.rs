@@ -15,6 +15,7 @@ use super::copying::Copying;
 use super::disk::{Files, MemoryDisk};
 use super::exchanges::Exchanges;
 use super::joining::Joining;
+use super::mounting::Mounting;
 use super::oracle::Oracle;
 use super::ranks::Crew;
 use crate::message::Directive;
@@ -154,6 +155,7 @@ pub struct World {
     pub copying: Copying,
     pub parity: Exchanges,
     pub joining: Joining,
+    pub mounting: Mounting,
     pub events: Vec<(Duration, u16, Event)>,
     pub endings: Vec<(u16, Ending)>,
     pub farewells: Vec<(u16, Farewell)>,
@@ -201,6 +203,7 @@ impl World {
             copying: Copying::default(),
             parity: Exchanges::default(),
             joining: Joining::default(),
+            mounting: Mounting::default(),
             events: Vec::new(),
             endings: Vec::new(),
             farewells: Vec::new(),
@@ -266,6 +269,7 @@ impl World {
         // A test that repeats a seed repeats the lives too, and what was due to a dead agent must stay lapsed.
         self.queue.retain(|_, (_, other, _)| *other != Some(life));
         let mut node = Node::new(config, life, runner.standing(), None, self.now);
+        node.show_mark(self.leave_mark(machine, life));
         for other in crate::neighbours(place, places) {
             node.link_up(other, self.now);
         }
@@ -317,6 +321,7 @@ impl World {
         if let Err(error) = self.handle(machine, due) {
             self.suffer(machine, &error)?;
         }
+        self.look_for_mark(machine);
         if reads_on {
             return Ok(());
         }
