@@ -131,8 +131,11 @@ impl Whereabouts {
 
     /// Its rack, or else its host if that has other members too. Machines of one group are likely to fail together.
     pub fn group(&self, machine: u16) -> Option<u64> {
-        let host = self.lodgers.get(&machine).filter(|_| !self.is_one_host).map(|(host, _)| *host);
-        self.racks.get(usize::from(machine)).map(|rack| u64::from(*rack)).or(host)
+        self.racks.get(usize::from(machine)).map(|rack| u64::from(*rack)).or(self.shared_host(machine))
+    }
+
+    pub fn shared_host(&self, machine: u16) -> Option<u64> {
+        self.lodgers.get(&machine).filter(|_| !self.is_one_host).map(|(host, _)| *host)
     }
 
     fn nearness(&self, one: u16, other: u16) -> Nearness {

@@ -12,7 +12,7 @@ use crate::bounds::FORMER_LISTS;
 use crate::{Arrangement, Config, Error, ErrorKind};
 
 /// Hosts that join a list with racks count as one more rack.
-const RACK_OF_JOINERS: u16 = u16::MAX;
+pub(crate) const RACK_OF_JOINERS: u16 = u16::MAX;
 
 /// Folders store it, with the names of these fields.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

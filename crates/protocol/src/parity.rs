@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::Layout;
 use crate::bounds::{PARITY_CHUNK_BYTES, PARITY_SET_MACHINES};
 use crate::copies::Whereabouts;
+use crate::host_list::RACK_OF_JOINERS;
 
 /// Stands among the sources for a rank that no machine has. That of a save is rebuilt, and makes up for that of its commit.
 pub const REBUILT: u16 = u16::MAX;
@@ -47,15 +48,26 @@ impl Parity {
 
 impl Whereabouts {
     /// Each machine comes with its first rank.
+    ///
+    /// Joiners count as one rack until that would leave no sets, since parity that outlasts one of them is better than none.
     pub(crate) fn parity_sets(&self, runners: impl IntoIterator<Item = (u16, usize)>) -> Vec<Vec<u16>> {
-        let mut runners: Vec<_> =
-            runners.into_iter().map(|(machine, rank)| (self.group(machine), rank, machine)).collect();
-        runners.sort_unstable();
-        let largest_group = runners.chunk_by(|one, next| one.0.is_some() && one.0 == next.0).map(<[_]>::len).max();
-        let count = runners.len().div_ceil(PARITY_SET_MACHINES).max(largest_group.unwrap_or(1));
-        let set = |first| runners.iter().skip(first).step_by(count).map(|(.., machine)| *machine).collect();
-        if runners.len() <= 2 * count { Vec::new() } else { (0..count).map(set).collect() }
+        let runners = Vec::from_iter(runners);
+        let one_by_one = |machine| match self.racks.get(usize::from(machine)) {
+            Some(&RACK_OF_JOINERS) => self.shared_host(machine),
+            _ => self.group(machine),
+        };
+        deal(&runners, |machine| self.group(machine)).or_else(|| deal(&runners, one_by_one)).unwrap_or_default()
     }
+}
+
+/// Sets that have no two machines of one group, unless they would be mere pairs.
+fn deal(runners: &[(u16, usize)], group: impl Fn(u16) -> Option<u64>) -> Option<Vec<Vec<u16>>> {
+    let mut runners = Vec::from_iter(runners.iter().map(|&(machine, rank)| (group(machine), rank, machine)));
+    runners.sort_unstable();
+    let largest_group = runners.chunk_by(|one, next| one.0.is_some() && one.0 == next.0).map(<[_]>::len).max();
+    let count = runners.len().div_ceil(PARITY_SET_MACHINES).max(largest_group.unwrap_or(1));
+    let set = |first| runners.iter().skip(first).step_by(count).map(|(.., machine)| *machine).collect();
+    (runners.len() > 2 * count).then(|| (0..count).map(set).collect())
 }
 
 impl Layout {

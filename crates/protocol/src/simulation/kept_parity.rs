@@ -206,3 +206,22 @@ fn power_cuts_within_renewals_never_cost_the_last_whole_parity() {
         world.start_from(covered).map(drop)
     });
 }
+
+#[test]
+fn joiners_that_become_half_of_a_list_with_racks_do_not_end_its_parity() {
+    assert_pass(0..4, |seed| {
+        let mut world = covered(seed, 4, |world| {
+            (world.config.processes, world.config.arrangement.racks) = (16, (0..4).collect());
+        })?;
+        (0..4).for_each(|_| _ = world.join(crate::Role::Any));
+        let has_grown =
+            |world: &World| world.layout(0).is_some_and(|it| (0..8).all(|host| !it.ranks_of(host).is_empty()));
+        assert!(world.pass_until(seconds(120), has_grown)?, "{}", world.log(0));
+        assert_eq!(world.sets().concat().len(), 8);
+        let seen = world.events.len();
+        assert!(world.pass_until(seconds(60), |world| world.covers_told_since(seen) > 1)?, "{}", world.log(0));
+        let covered = world.covered_round();
+        world.destroy(4 + seed as u16);
+        world.start_from(covered).map(drop)
+    });
+}
