@@ -204,7 +204,7 @@ if __name__ == "__main__":
     with multiprocessing.Pool(4) as pool:
         results = np.array(pool.map(judge, range(CASES * len(FAMILIES)), 1))
     for kind, title in enumerate(["where terms cancel", "at ordinary points"]):
-        print(f"\n| {title}: off by over 0.05, median and worst error, median pairs |", *CUT_OFFS, sep=" | ")
+        print(f"\n| {title}: off by over 0.05, median and worst error, median pairs", *CUT_OFFS, "", sep=" | ")
         for place, name in enumerate(WAYS):
             errors, pairs = results[:, kind, :, place].T
             shares = np.median(pairs / results[:, kind, :, 0, 1].T, 1)

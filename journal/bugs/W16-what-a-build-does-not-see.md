@@ -10,7 +10,7 @@ parameter whose cosine is 0, or two angles that undo each other. And an evaluati
 **Cause.** Pairs are those that coefficients ask for at the build's point. A term that is 0 there asks for none, though its slope is not 0.
 The slope floor mends that only for small sines.
 
-**Fixed in part.** Under a `min_coefficient` of 0, these slopes are now right. So they are with no cut-off.
+**Fixed in part.** Under a `min_coefficient` of 0, these slopes are now right. So they are with no cut-off, and [in an `Objective` and `minimize`](../slopes-where-terms-cancel.md).
 
 ## The attempt for slopes
 

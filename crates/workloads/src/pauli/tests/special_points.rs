@@ -170,12 +170,13 @@ fn known_issue_a_build_has_its_slopes_where_terms_cancel() {
 #[test]
 fn so_have_the_values_of_terms_that_cancel_in_a_conserved_sum() {
     let spins = Vec::from_iter(sites("Z", 5).iter().map(|pauli| json!({"pauli": pauli, "coefficient": 1})));
-    let fixed = gates(&[bonds("X", 2), bonds("Y", 2)].concat(), json!({"angle": 0.7}));
+    let hops = Vec::from_iter(bonds("X", 5).into_iter().zip(bonds("Y", 5)).flat_map(<[String; 2]>::from));
+    let fixed = gates(&hops, json!({"angle": 0.7}));
     let fields = json!({"observable": spins, "term_values": true, "min_coefficient": 1e-10});
     let file = with(file(5, &[repeated(&fixed, 2)], "Z0", &[]), fields);
     let (found, ..) = answers(&file, 2).swap_remove(0);
-    let right = truth(&with(file, json!({"observable": spins[..1]})), &[]).value;
-    let is_right = (found.term_values[0] - right).abs() < 1e-6;
+    let right = truth(&with(file, json!({"observable": spins[1..2]})), &[]).value;
+    let is_right = (found.term_values[1] - right).abs() < 1e-6;
     assert!(is_right || found.errors.as_ref().unwrap().accuracy == Accuracy::Strayed, "{found:?} for {right}");
 }
 
