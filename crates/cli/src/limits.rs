@@ -64,6 +64,9 @@ pub const BYTES_PER_BYTE_OF_STEP: u64 = 8;
 /// that a starter passes on lags by far less, and a pipe that is merely left open costs this at every exit.
 pub const OTHER_INPUT_PAUSE: Duration = Duration::from_millis(500);
 
+/// For a pipe of points it waits this much longer, even if no program is seen to write to it.
+pub const LEFT_OPEN_PAUSE: Duration = Duration::from_secs(10);
+
 /// How long `status` waits for any host to answer.
 pub const STATUS_PATIENCE: Duration = Duration::from_secs(5);
 

@@ -5,7 +5,7 @@
 
 use std::fs::File;
 use std::io::{self, Read, Seek};
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, AsRawFd};
 use std::os::unix::fs::{FileExt, FileTypeExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -16,7 +16,7 @@ use hashferry_agent::{Blocking, DiskWatch, Intake};
 use rustix::fs::{Mode, OFlags};
 
 use crate::display::say;
-use crate::error::{Result, usage};
+use crate::error::{Error, Result, usage};
 use crate::{input, limits};
 
 pub struct OtherInput {
@@ -35,6 +35,8 @@ enum Finding {
     /// It is empty, or the same.
     Sound,
     Differs,
+    /// A program is still making points for it.
+    Unfinished,
     Unknown,
 }
 
@@ -68,17 +70,11 @@ impl OtherInput {
                      other hosts the same input, or none"
                 )));
             }
-            Ok(Finding::Unknown) if is_points => format!("{name} is still open here, and may bring others"),
+            Ok(Finding::Unfinished) => return Err(unanswered(&format!("a program still writes to {name} here"))),
             Ok(Finding::Unknown) => "it may differ".into(),
-            Err(error) if is_points => format!("{name} cannot be read here: {error}"),
+            Err(error) if is_points => return Err(unanswered(&format!("{name} cannot be read here: {error}"))),
             Err(error) => error.to_string(),
         };
-        if is_points {
-            return Err(usage(format!(
-                "only the first host's points were answered, and {doubt}. If each task is a job of its own, say \
-                 --machines 1, and give each a new --dir. If not, give the other hosts /dev/null as their input"
-            )));
-        }
         say(format_args!("warning: only the first host's input was used, and not {name} on this one: {doubt}"));
         Ok(())
     }
@@ -104,12 +100,21 @@ impl OtherInput {
         if stream.pauses(read, limits::OTHER_INPUT_PAUSE) && self.is_points {
             // Any further byte is a point that has no answer, however slow its producer is.
             say(format_args!("the job has finished; waiting for the end of {} on this host", self.name));
-            if stream.pauses(read, self.timeout) {
-                return Ok(Finding::Unknown);
+            let has_producer = stream.is_output_of_a_program();
+            let patience = if has_producer { self.timeout } else { self.timeout.min(limits::LEFT_OPEN_PAUSE) };
+            if stream.pauses(read, patience) && has_producer {
+                return Ok(Finding::Unfinished);
             }
         }
         stream.compare(read)
     }
+}
+
+fn unanswered(why: &str) -> Error {
+    usage(format!(
+        "only the first host's points were answered, and {why}. If each task is a job of its own, say --machines 1, and \
+         give each a new --dir. If not, give the other hosts the same input, or none"
+    ))
 }
 
 /// What has been hashed, as the [`Intake`] of a whole input.
@@ -150,6 +155,8 @@ impl Read for FileFrom<'_> {
 
 /// A pipe or a socket that a thread hashes as it comes.
 struct Stream {
+    /// As /proc names it.
+    name: Option<PathBuf>,
     hasher: Arc<Mutex<blake3::Hasher>>,
     reader: JoinHandle<io::Result<()>>,
 }
@@ -161,6 +168,7 @@ impl Stream {
             file.metadata().is_ok_and(|found| found.file_type().is_fifo() || found.file_type().is_socket())
         };
         let Some(file) = open_at_once(path).ok().filter(is_stream) else { return Ok(None) };
+        let name = std::fs::read_link(format!("/proc/self/fd/{}", file.as_raw_fd())).ok();
         let hasher = Arc::<Mutex<blake3::Hasher>>::default();
         let filled = hasher.clone();
         let reader = thread::Builder::new().name("other-input".into()).spawn(move || {
@@ -172,7 +180,16 @@ impl Stream {
                 }
             }
         })?;
-        Ok(Some(Self { hasher, reader }))
+        Ok(Some(Self { name, hasher, reader }))
+    }
+
+    /// As in a shell's pipeline, which would hide that program's failure to write. A starter or a driver that has merely
+    /// left a pipe open has it at another descriptor, and gets an error if it writes after this process has ended.
+    fn is_output_of_a_program(&self) -> bool {
+        let processes = std::fs::read_dir("/proc").into_iter().flatten().flatten();
+        let mut outputs = processes.filter_map(|entry| std::fs::read_link(entry.path().join("fd/1")).ok());
+        // One socket may be both the input and the output of this process and of its shell.
+        std::fs::read_link("/proc/self/fd/1").ok() != self.name && outputs.any(|output| Some(output) == self.name)
     }
 
     /// A copy may lag, so it reads on until the stream ends, outgrows what the job has read, or pauses for so long.

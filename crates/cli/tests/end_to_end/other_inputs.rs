@@ -64,28 +64,39 @@ fn so_does_one_with_more_of_them_but_the_same_or_none_are_sound() {
 }
 
 #[test]
-fn a_pipe_that_may_yet_bring_points_is_no_success() {
-    for start in [":", "cat points-0 >&0"] {
-        let shell = format!("if [ $K = 0 ]; then exec < points-0; else mkfifo pipe; exec <> pipe; {start}; fi");
+fn a_pipe_that_may_yet_bring_points_is_told_of() {
+    let shell = "if [ $K = 0 ]; then exec < points-0; else mkfifo pipe; exec <> pipe; fi";
+    let [_, second] = run_tasks(&Scratch::new(), STARTERS[0], shell, "--points -");
+    second.expect(0, &["warning: only the first host's input was used"]);
+}
+
+#[test]
+fn one_that_a_program_still_writes_to_is_no_success() {
+    for start in [":", "cat points-0"] {
+        // It ends with the launcher, which takes the shell's place.
+        let producer = format!("{{ {start}; while kill -0 $$; do sleep 0.1; done; }} > pipe 2> /dev/null &");
+        let shell = format!("if [ $K = 0 ]; then exec < points-0; else mkfifo pipe; {producer} exec < pipe; fi");
         let [_, second] = run_tasks(&Scratch::new(), STARTERS[0], &shell, "--points -");
-        second.expect(2, &["standard input is still open here", "/dev/null"]);
+        second.expect(2, &["a program still writes to standard input", "--machines 1"]);
     }
 }
 
 #[test]
 fn points_that_come_after_the_job_has_ended_are_judged_like_any_others() {
-    for (late_line, status) in [(Some("[1.3, 0.4]"), 2), (Some("[0.3, 0.4]"), 0), (None, 0)] {
+    for (late_points, status) in [("[1.3, 0.4]\n", 2), ("[0.3, 0.4]\n", 0), ("", 0)] {
         let (scratch, port) = (Scratch::new(), Port::claim());
         scratch.write("secret", "a secret of the tests");
+        scratch.write("late", late_points);
         let place = format!("--hosts 127.0.0.[21-22] --port {port} --secret-file secret --timeout 10min");
-        let start = |task| {
-            scratch.start(&format!("solve three-qubits.json -n 2 --points - {place} --machine {task} --dir {task}"))
-        };
-        let [mut first, mut second] = [0, 1].map(start);
+        let solve = |task| format!("solve three-qubits.json -n 2 --points - {place} --machine {task} --dir {task}");
+        let producer = "{ until [ -e go ]; do kill -0 $$ || exit; sleep 0.05; done; cat late; } > pipe 2> /dev/null &";
+        let shell = format!("mkfifo pipe; {producer} exec < pipe");
+        let (mut first, mut second) =
+            (scratch.start(&solve(0)), Running::start(&mut scratch.command_after(&shell, &solve(1))));
         first.send_line("[0.3, 0.4]");
         first.finish().expect(0, &[]);
         second.wait_for_log("waiting for the end of standard input");
-        late_line.into_iter().for_each(|line| second.send_line(line));
+        scratch.write("go", "");
         assert_eq!(second.finish().expect(status, &[]).stderr.contains(WAS_NOT_USED), status == 2);
     }
 }
