@@ -84,16 +84,23 @@ def by_cells(old, new):
     return swap
 
 
-def by_globals(old, new):
-    names = {"old": old, "new": new}
-    exec("def swap():\n global old, new\n old, new = new, old\ndef step(*_):\n swap()", names)
-    return names["step"]
+def by_code(text):
+    def make(old, new):
+        names = {"__name__": "solver", "old": old, "new": new}
+        exec(text, names)
+        return names["step"]
+
+    return make
 
 
-def by_a_module(old, new):
+SWAP = "global old, new; old, new = new, old"
+
+
+def by_a_module(old, new, body="state.old, state.new = state.new, state.old"):
     names = {"state": types.ModuleType("state")}
     vars(names["state"]).update(old=old, new=new)
-    exec("def step(*_):\n state.old, state.new = state.new, state.old", names)
+    exec(f"def swap(): {SWAP}", vars(names["state"]))
+    exec(f"def step(*_): {body}", names)
     return names["step"]
 
 
@@ -104,14 +111,21 @@ def by_a_dict(old, new):
 
 SWAPS = {
     "cells": by_cells,
-    "globals": by_globals,
+    "globals": by_code(f"def swap(): {SWAP}\nstep = lambda *_: swap()"),
+    "a method's globals": by_code(f"class Own:\n def swap(_): {SWAP}\nown = Own()\nstep = lambda *_: own.swap()"),
+    "a module's function": lambda old, new: by_a_module(old, new, "state.swap()"),
+    "a new pair": by_code("pair = old, new\ndef step(*_): global pair; pair = pair[::-1]"),
+    "beside data": by_code(
+        "own = [[(n, [n]) for n in range(510)], [[old, new]]]\nstep = lambda *_: own[1][0].reverse()"
+    ),
+    "holders of one table": lambda old, new: by_cells([shared := [0], [old]], [shared, [new]]),
     "module": by_a_module,
     "dict": by_a_dict,
     "slots": lambda old, new: Slotted(old, new).swap,
     "attributes": lambda old, new: functools.partial(Slotted.swap, types.SimpleNamespace(old=old, new=new)),
     "list": lambda old, new: lambda *_, both=[old, new]: both.reverse(),
-    "ring": lambda old, new: lambda *_, ring=collections.deque([old, new, (old, new)]): ring.rotate(),
-    "holders": lambda old, new: by_cells(Slotted(old, 0), {"column": new}),
+    "ring": lambda old, new: lambda *_, ring=collections.deque([old, new, (0,)]): ring.rotate(),
+    "holders": lambda old, new: by_cells(Slotted(old, 0), Slotted(new, 0)),
 }
 
 
@@ -125,6 +139,33 @@ def test_a_step_may_not_swap_names_for_declared_state(way, section):
 
     with pytest.raises(UsageError, match="has swapped names"):
         run_in_threads(1, solver)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a known issue: it may be choosing among those")
+def test_nor_may_a_step_that_has_lasting_names_for_that_state_too():
+    def solver(world):
+        both = [Variable.own(world, name, 1) for name in ("old", "new")]
+        swap = by_cells(*both)
+        world.steps(2, lambda _: both and swap())
+
+    with pytest.raises(UsageError, match="has swapped names"):
+        run_in_threads(1, solver)
+
+
+def test_a_step_may_choose_among_lasting_names_in_any_way():
+    def solver(world):
+        both = tuple(Variable.own(world, name, 1) for name in ("even", "odd"))
+        chosen, order, cached = Slotted(*both), list(both), functools.lru_cache(lambda place: both[place])
+
+        def double(number):
+            chosen.old, chosen.new = cached(number % 2), cached(1 - number % 2)
+            order.sort(key=lambda own: own is chosen.new)
+            order[1].value = 2 * order[0].value
+
+        world.steps(4, double)
+        return world.once(lambda: both[0].value)
+
+    assert run_in_threads(1, solver) == [16]
 
 
 def test_names_may_be_swapped_between_steps_or_within_one():
