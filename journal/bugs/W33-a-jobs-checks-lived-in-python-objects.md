@@ -25,7 +25,15 @@
 **A wrong guess.** The check of `values_of_last` asks whether instructions are in the order that Qiskit's passes leave, and used to ask Qiskit. My first port took the least ready instruction each time, and agreed with Qiskit on 182 of 300 drawn circuits.
 Each qubit's input is a node of that sort too. With those it agrees on all 300, under Qiskit 2.0.0 and 2.6.3.
 
-**Tests.** `python/tests/test_ways_in.py`, of which all 15 cases fail on 0.3.0, and `a_build_line_takes_absorb_only_with_gates`.
+**What the first form broke.** A model that wrote none of it found three regressions. Each came from a mark that an ordinary edit removes or repeats.
+
+| edit | got | now |
+| --- | --- | --- |
+| The first or last gate is dropped, and an `Objective` gains a gate | It landed on other qubits: 0.921 for 0.622 | An `Objective` marks the ends of its list again. A `build` line with no marks counts as a step at both ends. |
+| The job is copied by its old fields, or its gates are replaced | The notes were gone, and a step's rates were tied to an angle | The first gate has a copy of the job's notes. A converted rate may never share its parameter with an angle. |
+| Another job's gates follow | Their first mark was taken for this job's, and a sound job was refused | A first mark counts only if its notes are the job's. |
+
+**Tests.** `python/tests/test_ways_in.py`, whose first 15 cases all fail on 0.3.0, and `a_build_line_takes_absorb_only_with_gates`.
 
 **Cost.** A converted job of 39,800 gates takes 1.60 MB for 1.35. Converting it takes the same 0.3 s, or 0.41 s for 0.34 if a field such as `initial_state` has it read at once. State folders keep their names.
 A file that 0.3.0 saved has no notes, and nothing can restore them. An `Objective` of a converted job names its folder by the job's text, and so builds once more in a `dir` of 0.3.0.

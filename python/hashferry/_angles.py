@@ -11,7 +11,8 @@ from typing import Any
 import numpy as np
 
 from hashferry._descent import Vector
-from hashferry._driver import MOST_GROWTH, noise_parameter
+from hashferry._driver import MOST_GROWTH
+from hashferry._notes import noise_parameter
 from hashferry._surroundings import Surroundings, varied_gates
 
 # A build is up to so many radians away. Its slopes then lack only paths under about the cut-off over this.

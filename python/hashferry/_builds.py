@@ -11,8 +11,9 @@ import numpy as np
 
 from hashferry._angles import Angles
 from hashferry._descent import Sample, Vector
-from hashferry._driver import PauliJob, PauliResult, fields_of, noise_parameter, result_of
+from hashferry._driver import PauliJob, PauliResult, fields_of, result_of
 from hashferry._native import UsageError
+from hashferry._notes import noise_parameter
 
 LIMITS = ("max_weight", "max_length")
 

@@ -16,6 +16,7 @@ from numpy.typing import ArrayLike, NDArray
 
 from hashferry._launcher import DROPPED_SECONDS, JobError, Launcher, Reply
 from hashferry._native import AccuracyWarning, BudgetError, InputError, UsageError, check_job
+from hashferry._notes import with_marked_ends
 from hashferry._pipes import LINES_AHEAD, above_standard_streams
 from hashferry._strings import real
 
@@ -465,13 +466,8 @@ def fields_of(job: str | os.PathLike[str] | Mapping[str, Any]) -> dict[str, Any]
         check_job(text)
     except InputError as error:
         raise InputError(f"{name}: {error}") from None
-    return dict(json.loads(text.decode("utf-8-sig")))
-
-
-def noise_parameter(fields: Mapping[str, Any]) -> int | None:
-    """The place of a converted job's `noise_factor` among its parameters."""
-    place = (fields.get("converted") or {}).get("noise_parameter")
-    return None if place is None else int(place)
+    fields = dict(json.loads(text.decode("utf-8-sig")))
+    return fields | {"gates": with_marked_ends(fields)} if "gates" in fields else fields
 
 
 def with_real_observable(job: Mapping[str, Any]) -> dict[str, Any]:

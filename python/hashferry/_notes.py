@@ -34,14 +34,39 @@ class Conversion:
 
     def framed(self, gates: list[Entry], instructions: str) -> list[Entry]:
         """Marks the ends of the circuit's gates, so that those which are joined to them can be told apart."""
-        guards_end = self.end_moved or bool(self.measurements)
-        if not gates and (guards_end or self.start_moved or self.resets):
-            gates = [{"block": []}]
+        notes = self.as_fields()
         if gates:
             note(gates[0], instructions=instructions)
-        if guards_end:
+        else:
+            gates = [{"block": []}] * bool(notes)
+        if notes:
+            note(gates[0], opens=notes[NOTES])
             note(gates[-1], last=True)
         return gates
+
+
+def with_marked_ends(job: Mapping[str, Any]) -> list[Entry]:
+    """A job's gates. If an edit has taken the mark from an end of its circuit, the end of the list gets it."""
+    gates, notes = list(job["gates"]), notes_of(job)
+    marks = [gate.get(NOTES) or {} for gate in gates]
+    if notes and not any(mark.get("opens") == notes for mark in marks):
+        gates.insert(0, note({"block": []}, opens=notes))
+    if notes and not any(mark.get("last") for mark in marks):
+        gates.append(note({"block": []}, last=True))
+    return gates
+
+
+def notes_of(job: Mapping[str, Any]) -> Entry:
+    """The notes on a whole job, or else their copy on its first gate."""
+    copies = ((gate.get(NOTES) or {}).get("opens") for gate in job["gates"])
+    return job.get(NOTES) or next(filter(None, copies), {})
+
+
+def noise_parameter(job: Mapping[str, Any]) -> int | None:
+    """The place of a converted job's `noise_factor` among its parameters."""
+    tied = (gate.get("parameter") for gate in job["gates"] if (gate.get(NOTES) or {}).get("rate") == "factored")
+    place = notes_of(job).get("noise_parameter", next(tied, None))
+    return None if place is None else int(place)
 
 
 def note(entry: Entry, **notes: object) -> Entry:

@@ -22,10 +22,10 @@ from hashferry._driver import (
     doubts_of,
     fields_of,
     job_text,
-    noise_parameter,
     plain_entries,
 )
 from hashferry._native import AccuracyWarning, InputError, UsageError, pauli_strings
+from hashferry._notes import noise_parameter
 from hashferry._strings import first_clash, in_blocks
 
 Entry = dict[str, Any]

@@ -52,13 +52,24 @@ def test_every_field_of_a_job_file_is_classified():
     listed = (
         (ROOT / "crates/workloads/src/job/read/pauli.rs").read_text().partition("const FIELDS")[2].partition("];")[0]
     )
-    names = re.findall(r'"(\w+)"', listed)
-    assert "max_terms" in names
     neutral = {"kind", "qubits", "observable", "parameters", "evaluate_at", "gradient", "check", "absorb", "errors"}
     neutral |= {"error_terms", "min_coefficient", "max_weight", "max_length", "max_terms", "slope_floor", "estimate"}
-    neutral |= {"takes_gates"}
-    checks = (ROOT / "crates/workloads/src/job/read/converted.rs").read_text()
-    assert [name for name in names if name not in neutral and f'"{name}"' not in checks] == []
+    flip, reset = {"gate": "x", "qubits": [0]}, QuantumCircuit(3)
+    reset.reset(0)
+    fields = job(reset.compose(turned()), "II1", gradient=False, preparation=[])
+    conflicts = {name: {name: value} for name, value in READOUTS.items()}
+    conflicts |= {"initial_state": {"initial_state": [0]}, "preparation": {"preparation": [flip]}}
+    conflicts |= {"gates": {"gates": [flip, *fields["gates"]]}, "pool": {"pool": [[{"pauli": "X0", "coefficient": 1}]]}}
+    conflicts |= {"term_values": {"term_values": True, "gradient": True}}
+    # The series have tests of their own below.
+    assert set(re.findall(r'"(\w+)"', listed)) == neutral | conflicts.keys() | {"takes_gates", "values_of_last"}
+    for conflict in conflicts.values():
+        with pytest.raises(InputError, match=r"cannot be expressed|give term_values=True"):
+            evaluate(fields | conflict)
+    with PauliJob(fields | {"gradient": True, "takes_gates": True}, 1) as driver:
+        for others in ([flip], [flip, *fields["gates"]]):
+            with pytest.raises(InputError, match="cannot be expressed"):
+                driver._ask([{"build": [], "gates": others}])
     with pytest.raises(InputError, match='unknown field "samples"'):
         evaluate(job(routed(), "ZZZ", samples=1))
 

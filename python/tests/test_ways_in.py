@@ -52,9 +52,22 @@ def unscaled_step():
     return json.loads(json.dumps(gates(circuit, circuit.parameters, noise=model())))
 
 
+def factored_step(parameters):
+    step = QuantumCircuit(1)
+    step.rx(0.5, 0)
+    return gates(step, parameters, noise=model(), noise_factor=True)
+
+
+T = Parameter("t")
+turned_at_t = QuantumCircuit(3)
+turned_at_t.rx(T, 0)
 PLAIN = {"kind": "pauli", "qubits": 1, "observable": [{"pauli": "Z0", "coefficient": 1}], "parameters": [0.1]}
 MISTAKES = {
     "start_laid_out": lambda: saved(routed()) | {"initial_state": [0]},
+    "its initial_state means": lambda: (
+        {k: v for k, v in saved(routed()).items() if k != "converted"} | {"initial_state": [0]}
+    ),
+    "has no noise_factor": lambda: saved(turned()) | {"gates": gates(turned_at_t, [T]) + factored_step([])},
     "end_laid_out": lambda: joined(saved(routed()), after=[FLIP]),
     "its preparation acts on that qubit": lambda: saved(turned(reset=True)) | {"preparation": [FLIP]},
     "a step acts on that qubit": lambda: joined(saved(turned(reset=True)), before=[FLIP]),
@@ -102,6 +115,24 @@ def test_a_saved_job_refuses_the_steps_that_its_circuit_cannot_take():
             objective.add(turn, at=side)
 
 
+@pytest.mark.parametrize("side", ["start", "end"])
+def test_an_objective_heeds_a_layout_though_the_gates_were_edited(side):
+    fields = saved(routed(), preparation=[])
+    with Objective(fields | {"gates": fields["gates"][1:-1]}, 1) as objective:
+        with pytest.raises(InputError, match=f"{side}_laid_out"):
+            objective.add([{"pauli": "X0", "coefficient": 1}], at=side)
+        assert np.isfinite(objective.value([2.0]))
+
+
+def test_the_gates_of_another_job_may_follow_a_reset():
+    fields = joined(saved(turned(reset=True), "IIZ"), after=saved(turned_at_t)["gates"])
+    with (
+        PauliJob(fields, 1) as one,
+        PauliJob(joined(saved(turned(), "IIZ"), after=gates(turned_at_t, [T])), 1) as other,
+    ):
+        assert one.evaluate().value == other.evaluate().value
+
+
 def test_a_circuit_of_measurements_alone_takes_gates_only_before_them():
     circuit, turn = QuantumCircuit(1), [{"pauli": "X0", "coefficient": 1}]
     circuit.measure_all()
@@ -118,7 +149,9 @@ def test_a_search_holds_the_noise_factor_of_a_saved_job(tmp_path):
     with Objective(path, 1) as objective:
         assert objective.gradient([0.4, 1])[1] == 0
         taken = objective.fields
-    for given in (path, taken):
+    rebuilt = {name: taken[name] for name in ("kind", "qubits", "observable", "parameters")}
+    rebuilt["gates"] = gates(circuit := turned(), circuit.parameters, noise=model(), noise_factor=True)
+    for given in (path, taken, rebuilt):
         best = minimize(given, 1)
         assert (best.parameters[1], best.value) == (1, pytest.approx(-0.9, abs=1e-6))
 

@@ -24,6 +24,8 @@ pub struct Conversion {
     pub noise_parameter: Option<u32>,
 }
 
+pub(super) const STRAY_FACTOR: &str = "a step was converted with noise_factor=True, but its job has no noise_factor";
+
 /// How a converter wrote the rate of a channel. A user who writes one has chosen its rate.
 #[derive(Clone, Copy)]
 pub(super) enum ConvertedRate {
@@ -59,14 +61,10 @@ impl Conversion {
 
     pub(super) fn check_rate(&self, rate: ConvertedRate, parameter: Option<u32>) -> Result<(), String> {
         match (self.noise_parameter, rate) {
-            (None, ConvertedRate::Factored) => {
-                Err("a step was converted with noise_factor=True, but its job has no noise_factor".into())
-            }
-            (Some(_), _) if parameter != self.noise_parameter => {
-                Err("the job's noise_factor would miss some rates. Convert a step with \
-                 hashferry.qiskit.gates(step, circuit.parameters, noise=model, noise_factor=True)"
-                    .into())
-            }
+            (None, ConvertedRate::Factored) => Err(STRAY_FACTOR.into()),
+            (Some(_), _) if parameter != self.noise_parameter => Err("the job's noise_factor would miss some rates. \
+                 Convert a step with hashferry.qiskit.gates(step, circuit.parameters, noise=model, noise_factor=True)"
+                .into()),
             _ => Ok(()),
         }
     }

@@ -2,12 +2,14 @@
 //!
 //! The checks come last, so every field that they read is well formed.
 
+use std::collections::HashSet;
+
 use super::JobError;
 use super::node::{Node, Object};
 use super::pauli::string;
-use crate::job::conversion::{ConvertedRate, Places, check_untouched};
+use crate::job::conversion::{ConvertedRate, Places, STRAY_FACTOR, check_untouched};
 use crate::job::series::Instructions;
-use crate::job::{Conversion, PauliJob, Side, limits};
+use crate::job::{Angle, Conversion, Gate, PauliJob, Side, limits};
 
 /// The name of the field.
 pub const NOTES: &str = "converted";
@@ -15,12 +17,14 @@ pub const NOTES: &str = "converted";
 /// Reads the notes of a job that has all its other fields, and holds those against them.
 pub fn read(object: &Object<'_>, job: &mut PauliJob) -> Result<(), JobError> {
     let gates = object.required("gates")?;
-    let marks = gates.list(limits::LAYERS, Marks::of)?;
-    // A plain circuit has notes only on its first gate.
-    let plain = || marks.iter().any(|marks| marks.is_first).then(Conversion::default);
-    let conversion = object.optional(NOTES).map(|node| conversion(node, job)).transpose()?.or_else(plain);
-    job.additions.conversion = conversion.map(Box::new);
-    check_joined(job, gates, &marks)?;
+    let marks = Marks::of_all(gates, job)?;
+    // A job that was put together from another's fields may have only the copy on its first gate.
+    let copy = || marks.iter().find_map(|marks| marks.opens.clone());
+    let conversion = object.optional(NOTES).map(|node| conversion(node, job)).transpose()?;
+    job.additions.conversion = conversion.map(Box::new).or_else(copy);
+    // Nothing shows where the ends are if the user has edited them away.
+    let (first, last) = ends(job, &marks);
+    check_joined(job, (gates, &job.gates), &marks, first.unwrap_or(0), last.map_or(marks.len(), |last| last + 1))?;
     check_series(object, job)?;
     check_term_values(object, job)?;
     job.additions.conversion.as_ref().map_or(Ok(()), |conversion| check_start(object, job, conversion))
@@ -58,8 +62,8 @@ fn flag(object: &Object<'_>, name: &'static str) -> Result<bool, JobError> {
 /// The notes on one gate or term.
 #[derive(Default)]
 struct Marks {
-    /// The gate opens a converted circuit.
-    is_first: bool,
+    /// The gate opens a converted circuit that has these notes.
+    opens: Option<Box<Conversion>>,
     /// The gate ends one.
     is_last: bool,
     /// The term opens a list that is not the caller's, one for one.
@@ -69,15 +73,19 @@ struct Marks {
 }
 
 impl Marks {
-    fn of(node: Node<'_>) -> Result<Self, JobError> {
+    fn of_all(list: Node<'_>, job: &PauliJob) -> Result<Vec<Self>, JobError> {
+        list.list(limits::LAYERS, |node| Self::of(node, job))
+    }
+
+    fn of(node: Node<'_>, job: &PauliJob) -> Result<Self, JobError> {
         let entry = node.object()?;
         let Some(notes) = entry.optional(NOTES) else { return Ok(Self::default()) };
-        let notes = notes.object()?.only(&["instructions", "last", "merged", "rate"])?;
+        let notes = notes.object()?.only(&["instructions", "opens", "last", "merged", "rate"])?;
         let rates = [("fixed", ConvertedRate::Fixed), ("factored", ConvertedRate::Factored)];
         let rate = notes.optional("rate").map(|node| node.choice(&rates)).transpose()?;
         let parameter = entry.optional("parameter").map(|node| node.whole(0..=u32::MAX.into())).transpose()?;
         Ok(Self {
-            is_first: notes.optional("instructions").is_some(),
+            opens: notes.optional("opens").map(|node| conversion(node, job).map(Box::new)).transpose()?,
             is_last: flag(&notes, "last")?,
             is_merged: flag(&notes, "merged")?,
             rate: rate.map(|rate| (rate, parameter.map(|index| index as u32))),
@@ -85,39 +93,56 @@ impl Marks {
     }
 }
 
-/// For a list that takes the place of the job's gates.
-pub fn check_gates(job: &PauliJob, list: Node<'_>) -> Result<(), JobError> {
-    check_joined(job, list, &list.list(limits::LAYERS, Marks::of)?)
+/// A list of gates, and the rotations and channels that were read from it.
+type Gates<'a> = (Node<'a>, &'a [Gate]);
+
+/// The entries that open and end the job's own circuit. If that is repeated, all but one copy count as steps.
+fn ends(job: &PauliJob, marks: &[Marks]) -> (Option<usize>, Option<usize>) {
+    let opens = |marks: &Marks| marks.opens.is_some() && marks.opens == job.additions.conversion;
+    let earliest = marks.iter().position(opens).unwrap_or(0);
+    (marks.iter().rposition(opens), (earliest..marks.len()).find(|&place| marks[place].is_last))
 }
 
-/// Gates before or after the circuit's own are as steps.
-fn check_joined(job: &PauliJob, list: Node<'_>, marks: &[Marks]) -> Result<(), JobError> {
-    let first = marks.iter().rposition(|marks| marks.is_first).unwrap_or(0);
-    let last = marks.iter().position(|marks| marks.is_last).unwrap_or(marks.len());
-    check_sides(job, list, marks, |side, place| if side == Side::Start { place < first } else { place > last })
+/// For a list that takes the place of the job's gates. Without the ends of the job's circuit, all count as steps.
+pub fn check_gates(job: &PauliJob, gates: Gates<'_>) -> Result<(), JobError> {
+    let marks = Marks::of_all(gates.0, job)?;
+    let (first, last) = ends(job, &marks);
+    check_joined(job, gates, &marks, first.unwrap_or(marks.len()), last.map_or(0, |last| last + 1))
 }
 
-pub fn check_step(job: &PauliJob, list: Node<'_>, at: Side) -> Result<(), JobError> {
-    check_sides(job, list, &list.list(limits::LAYERS, Marks::of)?, |side, _| side == at)
+pub fn check_step(job: &PauliJob, gates: Gates<'_>, at: Side) -> Result<(), JobError> {
+    let marks = Marks::of_all(gates.0, job)?;
+    let place = if at == Side::Start { marks.len() } else { 0 };
+    check_joined(job, gates, &marks, place, place)
 }
 
-/// `lies_at` says whether an entry lies beyond that end of the converted circuit.
-fn check_sides(
+/// The entries before `start` are a step at the circuit's start, and those from `end` on are one at its end.
+fn check_joined(
     job: &PauliJob,
-    list: Node<'_>,
+    (list, gates): Gates<'_>,
     marks: &[Marks],
-    lies_at: impl Fn(Side, usize) -> bool,
+    start: usize,
+    end: usize,
 ) -> Result<(), JobError> {
-    let Some(conversion) = &job.additions.conversion else { return Ok(()) };
-    let mut places = 0..;
+    let conversion = job.additions.conversion.as_deref();
+    let is_factored = |marks: &Marks| matches!(marks.rate, Some((ConvertedRate::Factored, _)));
+    if conversion.is_none() && !marks.iter().any(is_factored) {
+        return Ok(());
+    }
+    let angle = |gate: &Gate| if let Angle::Parameter { index, .. } = gate.angle { Some(index) } else { None };
+    let (angles, mut places): (HashSet<_>, _) = (job.gates.iter().chain(gates).filter_map(angle).collect(), 0..);
     let checked = list.list(limits::LAYERS, |node| {
         let place = places.next().unwrap_or_default();
-        if let Some((rate, parameter)) = marks[place].rate {
-            conversion.check_rate(rate, parameter).map_err(|cause| node.error(cause))?;
+        match (marks[place].rate, conversion) {
+            (Some((rate, parameter)), Some(conversion)) => conversion.check_rate(rate, parameter),
+            (Some((ConvertedRate::Factored, Some(index))), None) if angles.contains(&index) => Err(STRAY_FACTOR.into()),
+            _ => Ok(()),
         }
-        for side in [Side::Start, Side::End].into_iter().filter(|&side| conversion.guards(side) && lies_at(side, place))
-        {
-            conversion.check(side, &touched(node, job)?, "a step").map_err(|cause| node.error(cause))?;
+        .map_err(|cause| node.error(cause))?;
+        for (side, lies_there) in [(Side::Start, place < start), (Side::End, place >= end)] {
+            if let Some(conversion) = conversion.filter(|conversion| lies_there && conversion.guards(side)) {
+                conversion.check(side, &touched(node, job)?, "a step").map_err(|cause| node.error(cause))?;
+            }
         }
         Ok(())
     });
@@ -189,11 +214,7 @@ fn check_start(object: &Object<'_>, job: &PauliJob, conversion: &Conversion) -> 
 
 fn check_term_values(object: &Object<'_>, job: &PauliJob) -> Result<(), JobError> {
     if job.additions.term_values.is_empty()
-        || !object
-            .required("observable")?
-            .list(limits::OBSERVABLE_ENTRIES, Marks::of)?
-            .iter()
-            .any(|term| term.is_merged)
+        || !Marks::of_all(object.required("observable")?, job)?.iter().any(|term| term.is_merged)
     {
         return Ok(());
     }

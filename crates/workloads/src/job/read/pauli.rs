@@ -182,7 +182,7 @@ fn with_gates(job: &PauliJob, list: Node<'_>, absorbs: Option<Node<'_>>) -> Resu
         return Err(list.error("only a job with \"takes_gates\": true can be built with other gates"));
     }
     let (gates, cliffords, blocks) = gates(list, &mut Strings::new(job.qubits), job.parameters.len())?;
-    converted::check_gates(job, list)?;
+    converted::check_gates(job, (list, &gates))?;
     let additions = Additions { cliffords, blocks: blocks.for_job(job), ..job.additions.clone() };
     let (observable, parameters) = (job.observable.clone(), job.parameters.clone());
     let mut other = PauliJob { observable, gates, parameters, evaluate_at: Vec::new(), additions, ..*job };

@@ -112,7 +112,7 @@ pub fn step(job: &PauliJob, root: Node<'_>) -> Result<Step, JobError> {
     let at =
         object.optional("at").map(|node| node.choice(&[("start", Side::Start), ("end", Side::End)])).transpose()?;
     let step = Step { gates, cliffords, at, blocks: blocks.for_job(job) };
-    super::converted::check_step(job, list, step.side())?;
+    super::converted::check_step(job, (list, &step.gates), step.side())?;
     if at.is_none() && !job.additions.doubtful_start.lets_step_pass(&step) {
         let error = unnamed_preparation(list, "a step goes before all \"gates\"");
         return Err(JobError { cause: format!("{}. Or say where it goes. {CHOICE_OF_SIDES}", error.cause), ..error });
