@@ -17,6 +17,8 @@ What numpy cannot make again is refused by name: two buffers that overlap, or a 
 | save a strided view with all the memory that it spans | One column of a matrix would take the room of the matrix. Now the pages between its elements are only reserved. |
 | keep strides in variables too | They are copied in the first run as well, so they have no such bug, and their pickles are part of stored digests. |
 
+**A wrong guess.** At first every object with a buffer was taken for the owner of its memory. But a wrapper's pickle may hold the array that owns it, and then each was made of the other. Such an array now stands for its wrapper.
+
 **Tests.** `test_named_arrays.py`, whose drawn views are held against the state that was never saved, and `masked` in `test_own_place.py`.
 
 **Cost.** One more copy of a strided array while it is pickled. A subclass whose attributes cannot be pickled is now refused at the first safe point. New commits name new functions, and old ones load as before.

@@ -1,6 +1,8 @@
 """Where arrays lie in memory, which numpy's own pickles forget: their strides, and the bytes that they share."""
 
 import bisect
+import io
+from array import ArrayType
 from collections.abc import Container, Iterable
 from dataclasses import dataclass
 from types import MemberDescriptorType
@@ -11,6 +13,7 @@ from numpy.lib.stride_tricks import as_strided
 from numpy.typing import NDArray
 
 from hashferry._native import UsageError
+from hashferry._values import PROTOCOL, Pickler
 
 _ALIGNMENT_BYTES = 16
 # Python cannot say whether a type has a buffer, so one instance of each is tried.
@@ -102,18 +105,28 @@ def with_own_layout(array: NDArray[Any]) -> tuple[Any, ...]:
 
 
 def _elements_of(part: Any) -> NDArray[Any] | None:
-    """A plain array over the memory of an array, a record, or anything else with a buffer."""
+    """A plain array over the memory of an array, a record, or anything else with a buffer that can change."""
     if isinstance(part, np.ndarray | np.void):
         return np.asarray(part)
     if type(part) in _LACKS_BUFFER or isinstance(part, np.generic):
         return None
     try:
-        return np.frombuffer(memoryview(part), np.uint8)
+        elements = np.frombuffer(memoryview(part), np.uint8)
     except TypeError:
         _LACKS_BUFFER.add(type(part))
+        return None
     except (ValueError, BufferError):
-        pass
-    return None
+        return None
+    return elements if elements.flags.writeable and not _is_window(part, elements) else None
+
+
+def _is_window(buffer: Any, elements: NDArray[Any]) -> bool:
+    """Whether its pickle holds an array over the same memory. That array then stands for it."""
+    if isinstance(buffer, bytearray | ArrayType):
+        return False
+    (pickler := Pickler(io.BytesIO(), PROTOCOL)).dump(buffer)
+    within = (part for _, part in pickler.memo.copy().values() if isinstance(part, np.ndarray))
+    return any(np.may_share_memory(part, elements) for part in within)
 
 
 class _Objects:

@@ -52,7 +52,10 @@ class _NamePickler(Pickler):
             reduced: Any = view_of, (*place, kind if isinstance(value, np.void) else np.ndarray, *layout)
         elif has_own_layout(array) and isinstance(value, np.ndarray):
             reduced = with_own_layout(array)
-        elif kind is np.ndarray or isinstance(value, np.void) or _has_own_pickle(kind):
+        elif isinstance(value, np.void):
+            # Its own pickle can hold a view of it, which would pass for a second holder.
+            reduced = value.copy().__reduce__()
+        elif kind is np.ndarray or _has_own_pickle(kind):
             return super().reducer_override(value)
         elif (reduced := super().reducer_override(array)) is NotImplemented:
             reduced = array.__reduce__()

@@ -1,6 +1,7 @@
 """The arrays of a solver's own safe point come back as they lay: with their strides, and sharing what they shared."""
 
 import array
+import ctypes
 import itertools
 import pickle
 import random
@@ -115,3 +116,30 @@ def test_sharing_that_cannot_come_back_is_refused_by_name() -> None:
     rows = np.zeros(3, [("name", object), ("size", float)])
     with pytest.raises(UsageError, match=r"of 'rows'.* of 'sizes'|of 'sizes'.* of 'rows'"):
         heads({"rows": rows, "sizes": rows["size"]}, [])
+
+
+def test_a_record_with_an_object_shares_nothing_with_itself() -> None:
+    record = np.array([("a", 2.0)], [("name", object), ("size", float)])[0]
+    assert restored({"record": record})["record"] == record
+
+
+class Window(ctypes.Structure):
+    """It has a buffer, and its pickle holds the array that owns that memory."""
+
+    _fields_ = (("first", ctypes.c_double),)
+
+    def __reduce__(self) -> Any:
+        return window_on, (self.values,)
+
+
+def window_on(values: np.ndarray) -> Window:
+    (window := Window.from_buffer(values)).values = values
+    return window
+
+
+@pytest.mark.parametrize("length", [1, 3])
+def test_a_buffer_may_be_a_window_on_an_array(length: int) -> None:
+    values = np.zeros(length)
+    state = restored({"window": window_on(values), "mirrored": values[::-1]})
+    state["mirrored"][-1] = 7
+    assert state["window"].first == 7
