@@ -15,6 +15,6 @@
 
 **What remains.** The order of a solver's own container is state that it has not declared. The header cannot see `std::list::splice` or a swap of pointers, which move no handle, and it does not see a ring in a list or of larger structs. `test-resume` finds those.
 
-**Tests.** `ring-of-columns` and `ring-of-variables` in `misused.cpp`.
+**Tests.** `ring-of-columns` and `ring-of-variables` in `misused.cpp`. `ring-of-structs` is an expected failure.
 
 **Cost.** One small allocation for each declaration. A step that moves handles compares their places with those of all others.

@@ -1,10 +1,15 @@
 //! Mistakes with steps are refused by the compiler, or in the first run.
 
+use std::path::PathBuf;
+use std::sync::LazyLock;
+
 use crate::support::*;
+
+static MISUSED: LazyLock<PathBuf> = LazyLock::new(|| compile_file("c++", "tests/programs/misused.cpp"));
 
 #[test]
 fn a_mistake_that_only_a_resume_would_show_is_refused_in_the_first_run() {
-    let (program, folder) = (compile_file("c++", "tests/programs/misused.cpp"), tempfile::tempdir().unwrap());
+    let (program, folder) = (MISUSED.clone(), tempfile::tempdir().unwrap());
     succeed(launch("run -n 2", folder.path(), &program).arg("none"));
     for (mistakes, message) in [
         ("look count change pointer-in-c count-in-c before-inner after-inner", "`once`"),
@@ -26,6 +31,14 @@ fn a_mistake_that_only_a_resume_would_show_is_refused_in_the_first_run() {
             assert!(status == 1 && log.contains(message), "{mistake}: {log}");
         }
     }
+}
+
+#[test]
+#[should_panic = "the turn has passed"]
+fn known_issue_so_is_the_turn_of_a_ring_of_structs() {
+    let folder = tempfile::tempdir().unwrap();
+    let ended = launch("run -n 2", folder.path(), &MISUSED).arg("ring-of-structs").output().unwrap();
+    assert!(!ended.status.success(), "the turn has passed");
 }
 
 /// What the compiler says of a source that it must refuse, with no warnings switched on.

@@ -25,6 +25,13 @@ static void turn_a_ring(hf::World& world, auto& owner, auto... kind) {
     world.once([&] { ring.push_back(std::move(ring.front())), ring.pop_front(); });
 }
 
+struct TimedColumn {
+    TimedColumn(hf::Keys& keys, const char* name) : values(keys, name) {}
+
+    hf::Column<double> values;
+    double time = 0;
+};
+
 static void make(hf::World& world, std::string_view mistake) {
     hf::Keys keys(world, "keys");
     hf::Column<double> heat(keys, "heat"), next(keys, "next");
@@ -47,6 +54,7 @@ static void make(hf::World& world, std::string_view mistake) {
     if (mistake == "swapped") world.steps(2, [&](uint64_t) { std::swap(heat, next); });
     if (mistake == "ring-of-columns") turn_a_ring<hf::Column<double>>(world, keys);
     if (mistake == "ring-of-variables") turn_a_ring<hf::Variable<double>>(world, world, hf::shared);
+    if (mistake == "ring-of-structs") turn_a_ring<TimedColumn>(world, keys);
     if (mistake == "tape-function") {
         hf::PairTape<double, 1> tape(world, "tape", hf::LinearHash(1));
         const auto slots = [&] { return ++*total, std::vector<uint32_t>(); };
