@@ -489,7 +489,8 @@ impl Attempt {
         let stocked = directive.catch_up.as_deref().map(CatchUp::sources).unwrap_or_default();
         let recorded = self.surveying.map_or(0, |commit| commit.processes);
         let save = self.save.filter(|_| sources.len() > recorded as usize).map(|at| {
-            let (has_copies, read) = (recorded != at.processes, self.layout.ranks_read_by(config.machine, recorded));
+            let has_copies = recorded != at.processes && at.processes == config.processes;
+            let read = self.layout.ranks_read_by(config.machine, at.processes);
             let must_make_way = directive.commits.parity.must_make_way && self.owned.range(recorded..).next().is_none();
             let (note, whole_cover) = (self.save_note(config, &directive.commits), directive.commits.parity.whole);
             let uncommitted = self

@@ -81,6 +81,8 @@ pub enum Mutation {
     FoundUnasked,
     /// Take in a machine that has not shown that it sees the shared storage.
     TrustAnyStorage,
+    /// Resize from the commit, whatever an earlier resize has saved beside it.
+    DropEarlierResize,
     /// One of the store's.
     #[cfg(test)]
     Store(StoreMutation),

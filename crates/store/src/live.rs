@@ -429,9 +429,9 @@ impl Store {
         self.state().live_bytes
     }
 
-    /// The P of the starting commit, if it was another.
+    /// The P of the save that the ranks inherit from, or else of the starting commit, if that was another.
     pub fn old_processes(&self) -> Option<u32> {
-        self.started_from.map(|commit| commit.processes).filter(|old| *old != self.processes)
+        self.inherited_save().or(self.started_from).map(|commit| commit.processes).filter(|old| *old != self.processes)
     }
 
     /// The save that the ranks go on from, if it is at their own P.

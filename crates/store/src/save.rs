@@ -5,9 +5,9 @@
 //! | a save | is made | copies |
 //! | --- | --- | --- |
 //! | at the commit's P | where second copies would cost too much | one, on the machine that runs the rank |
-//! | at another P | by a resize, until the job is known to fit. A launch at any other P goes on from the commit | two |
+//! | at another P | by a resize, until the job is known to fit | two |
 //!
-//! A resize of an engine's job inherits from a save of the first kind, and keeps it until its own first cut is settled.
+//! A resize of an engine's job inherits from a save of either kind, and keeps it until its own first cut is settled.
 
 use std::io;
 

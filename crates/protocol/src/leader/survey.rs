@@ -6,6 +6,7 @@ use super::covers::{self, Covers};
 use super::{Loans, disks};
 use crate::layout::Layout;
 use crate::message::{Report, Surveyed, Work};
+use crate::mutation::Mutation;
 use crate::parity::REBUILT;
 use crate::{Config, Error, ErrorKind, recovery};
 
@@ -145,13 +146,29 @@ fn places_to_look(config: &Config, commit: Commit, works: &[(&Report, &Work)]) -
     doubtful.take(MOST_NAMED).map(|(report, _)| config.name_folder(report)).collect()
 }
 
-/// The saves that members know to stand beside `old`, at its P or at this launch's.
-pub fn named_beside(config: &Config, old: Commit, works: &[(&Report, &Work)]) -> impl Iterator<Item = Commit> {
+fn all_beside(old: Commit, works: &[(&Report, &Work)]) -> impl Iterator<Item = Commit> {
     let known =
         works.iter().flat_map(|(report, _)| report.standing.save.iter().chain(&report.standing.inherited_saves));
-    known
-        .filter(move |one| one.old == old && [old.processes, config.processes].contains(&one.new.processes))
-        .map(|one| one.new)
+    known.filter(move |one| one.old == old).map(|one| one.new)
+}
+
+/// Whether a launch at `processes` is to go on from what an earlier resize has saved at a third P.
+///
+/// Only more processes can take a build over. So the commit may have a half-done one that the earlier resize could not
+/// use and this one can, if the earlier was to fewer. The one that has run for more rounds is then taken.
+fn follows_resize(old: Commit, save: Commit, processes: u32) -> bool {
+    let may_commit_be_ahead = save.processes < old.processes && old.processes < processes && save.round < old.round;
+    save.processes < processes
+        && old.processes != processes
+        && !may_commit_be_ahead
+        && !Mutation::DropEarlierResize.is_active()
+}
+
+/// The saves that members know to stand beside `old`, and that this launch may go on from.
+pub fn named_beside(config: &Config, old: Commit, works: &[(&Report, &Work)]) -> impl Iterator<Item = Commit> {
+    all_beside(old, works).filter(move |save| {
+        [old.processes, config.processes].contains(&save.processes) || follows_resize(old, *save, config.processes)
+    })
 }
 
 /// What to do if there may be saved work whose name is unknown. Every member notes a save before it is reported, so
@@ -196,11 +213,14 @@ pub fn to_fetch(old: Commit, save: Option<Commit>) -> Commit {
     Commit { processes: number_beside(old, save.map_or(0, |new| new.processes)), ..old }
 }
 
-/// What a resize that goes on from `resumed` has to say of the old ranks' local saves.
+/// What a resize that goes on from `resumed` has to say of the saves at other P.
 pub fn note_inherited(config: &Config, (old, resumed): (Commit, Commit), works: &[(&Report, &Work)]) -> Option<String> {
-    let lost =
-        named_beside(config, old, works).filter(|save| save.processes == old.processes && *save > resumed).max()?;
-    Some(format!("the resize cannot go on from the local save of round {}", lost.round))
+    let Commit { processes, round, .. } =
+        all_beside(old, works).filter(|save| save.processes != config.processes && *save > resumed).max()?;
+    Some(match processes == old.processes {
+        true => format!("the resize cannot go on from the local save of round {round}"),
+        false => format!("the resize cannot go on from round {round} of the one to {processes} processes"),
+    })
 }
 
 /// To go on from anything else drops a save's ranks. For a resize's work, that takes proof that it is gone. Any other save
@@ -221,7 +241,7 @@ pub fn judge_beside(
     let missing: Vec<_> = match recovery::sources(to_fetch(old, Some(save)), works, loans) {
         // Any other solver's cuts at the new P may need the old ranks beside them, and the save does not stay for that.
         _ if is_inherited && !works.iter().any(|(_, work)| work.findings.is_save_of_engine) => return gone,
-        _ if is_inherited && config.accept_loss && !disks::have_room(layout, old, works) => return gone,
+        _ if is_inherited && !is_resize && config.accept_loss && !disks::have_room(layout, old, works) => return gone,
         Ok(mut sources) => return Beside::Whole(sources.split_off(old.processes as usize), Vec::new()),
         Err(missing) => missing.iter().filter_map(|number| number.checked_sub(old.processes)).collect(),
     };
@@ -232,7 +252,8 @@ pub fn judge_beside(
         let holders = recovery::holders(to_fetch(old, Some(save)), works, loans).split_off(old.processes as usize);
         return Beside::Whole(holders.into_iter().map(|holder| holder.unwrap_or(REBUILT)).collect(), rebuilds);
     }
-    if works.iter().any(|(_, work)| work.findings.has_dropped_save) {
+    // An attempt that inherits from the save has ranks that go on from something else, and has not dropped it.
+    if !is_inherited && works.iter().any(|(_, work)| work.findings.has_dropped_save) {
         return gone;
     }
     let ranks = format!("{} at round {}", recovery::name_ranks(&missing), save.round);

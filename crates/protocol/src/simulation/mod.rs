@@ -47,6 +47,7 @@ mod returns;
 mod rules;
 mod schedules;
 mod second_chances;
+mod second_resizes;
 mod sharing;
 mod sickness;
 mod slowness;
