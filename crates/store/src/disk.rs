@@ -45,6 +45,8 @@ pub trait Disk: Send + Sync {
     fn check_held(&self, _folder: &Path) -> io::Result<()> {
         Ok(())
     }
+    /// Lets others have an inherited folder that has been emptied.
+    fn let_go(&self, _folder: &Path) {}
 }
 
 /// An open file.
@@ -253,6 +255,10 @@ impl Folder {
     /// Fails if another launch may have been let in.
     pub fn check_held(&self) -> io::Result<()> {
         self.calls.others().call(&self.path, || self.disk.check_held(&self.path))
+    }
+
+    pub(super) fn let_go(&self) {
+        self.counted(|| self.disk.let_go(&self.path));
     }
 
     /// Does other work that may hang on a disk, so that it has the deadline of the folder's own calls.

@@ -113,6 +113,8 @@ pub struct Standing {
     pub record: Option<Record>,
     /// The last that it has noted.
     pub save: Option<Save>,
+    /// The numbers of the folders that it holds for a launch on more machines.
+    pub inherited: Vec<u16>,
     /// Those that the folders name which it has inherited.
     pub inherited_saves: Vec<Save>,
     /// Those of which its store has a cover.
@@ -272,6 +274,7 @@ impl JobRunner {
             record: seats.iter().filter_map(|seat| seat.record).max(),
             save: self.named.save,
             covered_saves: self.store.as_ref().map(|(store, _)| store.covered_saves()).unwrap_or_default(),
+            inherited: self.inherited.clone(),
             inherited_saves: self.inherited_saves.iter().filter_map(|named| named.save).collect(),
             unread_name: self.named.unread.clone().or_else(inherited_unread).map(Box::new),
             seats,
@@ -688,8 +691,7 @@ impl JobRunner {
     fn remove_orphans(&mut self) -> io::Result<()> {
         self.orphans.clear();
         self.inherited_saves.clear();
-        std::mem::take(&mut self.inherited)
-            .into_iter()
-            .try_for_each(|machine| garbage::empty(&self.folder.sibling(machine)))
+        let mut leftovers = std::mem::take(&mut self.inherited).into_iter().map(|machine| self.folder.sibling(machine));
+        leftovers.try_for_each(|folder| garbage::empty(&folder).map(|()| folder.let_go()))
     }
 }

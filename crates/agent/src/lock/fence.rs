@@ -126,6 +126,10 @@ impl Disk for FencedDisk {
     fn check_held(&self, folder: &Path) -> io::Result<()> {
         self.tenure.check(folder)
     }
+
+    fn let_go(&self, folder: &Path) {
+        self.tenure.let_go(folder);
+    }
 }
 
 #[cfg(test)]

@@ -97,9 +97,8 @@ impl Lease {
 impl Drop for Lease {
     fn drop(&mut self) {
         self.tenure.is_over.store(true, SeqCst);
-        let inherited = self.tenure.claims[1..].iter().filter_map(|claim| claim.parent());
-        inherited.for_each(|folder| drop(fs::remove_dir(self.tenure.bin_in(folder))));
-        self.tenure.claims.iter().for_each(|claim| drop(fs::remove_file(claim)));
+        self.tenure.claims[1..].iter().filter_map(|claim| claim.parent()).for_each(|folder| self.tenure.let_go(folder));
+        drop(fs::remove_file(&self.tenure.claims[0]));
     }
 }
 
@@ -107,6 +106,13 @@ impl Tenure {
     /// Through which the files of an inherited folder are removed. It has a draft's name, so a successor removes it.
     pub fn bin_in(&self, folder: &Path) -> PathBuf {
         folder.join(format!("bin.new-{}", self.nonce))
+    }
+
+    /// Takes this launch's claim out of an inherited folder, so that a host which joins can have it.
+    pub fn let_go(&self, folder: &Path) {
+        drop(fs::remove_dir(self.bin_in(folder)));
+        let claims = self.claims[1..].iter().filter(|claim| claim.parent() == Some(folder));
+        claims.for_each(|claim| drop(fs::remove_file(claim)));
     }
 
     pub fn note_new_file(&self, path: &Path) {
@@ -164,4 +170,13 @@ fn a_disk_that_goes_on_failing_is_waited_for_only_once() {
         lease.tenure.check(folder.path()).map_err(|_| began.elapsed()).unwrap_err()
     };
     assert!((0..5).any(|_| wait() < LEASE_BEAT));
+}
+
+#[test]
+fn on_a_network_disk_an_inherited_folder_that_is_let_go_can_be_taken() {
+    let [own, leftover] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let heir = Lease::take(own.path(), &[leftover.path().into()], &[], false).unwrap();
+    heir.tenure.let_go(leftover.path());
+    Lease::take(leftover.path(), &[], &[], false).unwrap();
+    heir.tenure.check(own.path()).unwrap();
 }

@@ -17,6 +17,7 @@ use super::{late_copies, stake, summary};
 use crate::agreement::Agreement;
 use crate::blame::{self, Diagnosis, Finding, Scene};
 use crate::bounds::{ASSUMED_BYTES_PER_SECOND, REPEATED_SAFE_POINTS, RESTART_PASSES, stop_patience};
+use crate::cut_kind::CutKind;
 use crate::layout::Layout;
 use crate::membership::Membership;
 use crate::message::{CrewStage, CrewView, Directive, Ident, Phase, Report, Setback, Stage, Verdict, Work};
@@ -433,9 +434,8 @@ impl Attempt {
             }
             Phase::Adopt(ref adoption) if have(Stage::Adopted) => {
                 self.has_newcomers = !adoption.newcomers.is_empty();
-                directive.commits.is_owed = adoption.record.machines < self.config.machines()
-                    && self.config.changes.count > 0
-                    && !Mutation::SkipCommitOfList.is_active();
+                directive.commits.is_owed =
+                    adoption.record.machines < self.config.machines() && !Mutation::SkipCommitOfList.is_active();
                 self.start_from(adoption.record.commit, directive);
                 Phase::Prepare(self.sources.clone())
             }
@@ -670,7 +670,9 @@ impl Attempt {
         let rests_on_leaver = !self.needs_no_others(directive) && leavers().any(|it| !self.members.contains(&it.from));
         let is_awaited =
             now - self.began > lull && (rests_on_leaver || (!self.carries_the_job && leavers().count() > 0));
-        let is_awaited = is_awaited || (directive.commits.is_owed && !lacks_room_for_copies);
+        // No cut can pay what is owed while a resize is on trial, and the commit that ends the trial does.
+        let is_on_trial = self.newest_kind(directive) == CutKind::Provisional;
+        let is_awaited = is_awaited || (directive.commits.is_owed && !lacks_room_for_copies && !is_on_trial);
         // A local save that was never meant for parity has its room already, and must still get its second copies.
         let is_barred = match lacks_room_for_copies {
             true => self.pacer.lacks_disk(&crews),

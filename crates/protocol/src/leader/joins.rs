@@ -13,6 +13,9 @@ use crate::mutation::Mutation;
 use crate::recovery::{self, Ruling};
 use crate::{Config, Error, ErrorKind, blame};
 
+const AWAITS_LEFTOVER: &str =
+    "its folder is left from a launch on more hosts, and the job needs that until its next commit";
+
 #[derive(Default)]
 pub struct Joins {
     /// When it first heard of each host that asks for a place.
@@ -125,10 +128,24 @@ impl Leader {
             }
             let since = *self.joins.asked_since.entry(application.name.clone()).or_insert(now);
             match self.find_place(&application, since, now) {
+                Ok(list) if self.needs_leftover_folder(&list) => {
+                    let (is_running, commits) = (self.directive.is_running(), &mut self.directive.commits);
+                    let is_paid = commits.committed.is_some_and(|point| commits.kind_of(point).has_record());
+                    commits.is_owed |= is_running && !is_paid;
+                    self.directive.hindrances.insert(application.name, AWAITS_LEFTOVER.into());
+                }
                 Ok(list) => self.change_list(Arc::new(list), now),
                 Err(why) => self.directive.hindrances.extend(why.map(|why| (application.name, why))),
             }
         }
+    }
+
+    /// Whether a new place's folder is left from a launch on more hosts. Its heir holds that until the next commit.
+    fn needs_leftover_folder(&self, list: &HostList) -> bool {
+        let mut leftovers = self.membership.entries.values().flat_map(|entry| &entry.report.standing.inherited);
+        self.config.shared_storage
+            && leftovers.any(|place| (self.list.places()..list.places()).contains(&usize::from(*place)))
+            && !Mutation::SkipCommitOfList.is_active()
     }
 
     /// The list with a place for this host, or else any reason for a long wait.

@@ -235,7 +235,7 @@ pub struct Commits {
     pub is_dear: bool,
     /// How long the attempt has waited for requests, as of the last beat.
     pub idle_time: Duration,
-    /// The record has yet to count the hosts that have joined, so even an idle job is to commit.
+    /// The record has yet to count some hosts, or a joiner waits for a leftover folder. So even an idle job is to commit.
     pub is_owed: bool,
     pub parity: Parity,
     pub roll_call: RollCall,

@@ -36,6 +36,7 @@ mod moves;
 mod neighbours;
 mod noisy_fleet;
 mod oracle;
+mod other_lists;
 mod outages;
 mod parity;
 mod ranks;

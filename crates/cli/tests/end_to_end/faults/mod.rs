@@ -31,6 +31,7 @@ mod pauses;
 mod placement;
 mod proxy;
 mod rebuilds;
+mod relaunches;
 mod resized_builds;
 mod resumed_builds;
 mod schedules;
