@@ -43,3 +43,14 @@ fn a_joiner_gets_a_leftover_folder_once_a_commit_has_freed_it() {
     plant(Some(Mutation::SkipCommitOfList));
     assert!(join_after_a_shorter_list());
 }
+
+#[test]
+#[should_panic = "the others wait"]
+fn known_issue_the_hosts_of_a_longer_list_vote_while_a_resize_is_on_trial() {
+    let mut world = stopped(2, |_| {});
+    (world.config.processes, world.config.resize) = (9, true);
+    let mut world = relaunch_on(5, world);
+    world.destroy(0);
+    let has_taken_over = |world: &World| world.was_told("take over the ranks of host0");
+    assert!(world.run_until(20 * TIMEOUT, has_taken_over).unwrap(), "the others wait");
+}
