@@ -48,11 +48,20 @@ pub struct Lag {
     pub is_small: bool,
 }
 
+/// What a pass has brought.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Brought {
+    /// The new bytes.
+    pub bytes: u64,
+    /// The time from each call to the first byte of its answer. That follows the distance, and not what is left to copy.
+    pub calling: Duration,
+}
+
 /// How a pass has ended.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum PassEnd {
-    /// With so many new bytes.
-    Whole(u64),
+    /// It has asked every source.
+    Whole(Brought),
     /// The next goes on from there.
     Broken,
     /// The disk lacks the room, or has failed.
@@ -139,7 +148,8 @@ impl Stocker {
         let (time, has_repeated) = (now - began, report.lag.is_some());
         (self.last_pass_time, self.next_pass) = (time, now + config.lull());
         match end {
-            PassEnd::Whole(bytes) => {
+            PassEnd::Whole(Brought { bytes, calling }) => {
+                let time = time.saturating_sub(calling);
                 // If the job rewrites much, passes stay long on any link. On a bad one, those between two cuts are quick.
                 let is_quick = time <= QUICK_PASS;
                 if has_repeated && !is_quick && is_crawling(bytes, time) {

@@ -87,7 +87,7 @@ pub use bounds::{
     MAX_CLIENTS, PROBATION_TIMEOUTS, REQUESTS_AT_ONCE, REQUESTS_PER_CLIENT, STANDING_BYTES, STRAIN_SPAN, SYMPTOM_GRACE,
     stop_patience,
 };
-pub use catch_up::{PassEnd, Wants};
+pub use catch_up::{Brought, PassEnd, Wants};
 pub use common::{Common, Pool};
 pub use config::{Arrangement, Config, Pace, Rebuild};
 use config::{NO_MAJORITY, name_a_few};

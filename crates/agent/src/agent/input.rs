@@ -50,11 +50,11 @@ pub enum Input {
     /// It has surveyed the folder for an attempt of other machines.
     Lent(Epoch, Surveyed, Arc<Inventory>),
     Checked(Epoch, io::Result<()>),
-    /// A pass over the stock has ended, with the bytes that it has brought.
+    /// A pass over the stock has ended, with what it has brought.
     Passed {
         life: u64,
         number: u64,
-        result: io::Result<u64>,
+        result: io::Result<hashferry_protocol::Brought>,
     },
     CutsAreReady(Epoch),
     Fetched(Epoch, u16),

@@ -5,10 +5,10 @@
 use std::io::{self, BufWriter, Write};
 use std::net::{Shutdown, TcpStream};
 use std::sync::{Arc, Mutex, Weak};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use hashferry_control::wire;
-use hashferry_protocol::Wants;
+use hashferry_protocol::{Brought, Wants};
 use hashferry_store::{Epoch, Pass, Store};
 
 use super::endpoint::Endpoint;
@@ -49,25 +49,28 @@ impl Stocking {
     }
 
     /// Asks one source after the other, so that the job feels little of it. `room_bytes` says what the stock may yet take, and
-    /// `tell` gets the bytes that have come.
+    /// `tell` gets what has come.
     pub fn make_pass(
         &self,
         (pass, epoch, wants): (Pass, Epoch, Wants),
         room_bytes: impl Fn() -> u64 + Send + 'static,
-        tell: impl FnOnce(io::Result<u64>) + Send + 'static,
+        tell: impl FnOnce(io::Result<Brought>) + Send + 'static,
     ) -> io::Result<()> {
         let (endpoint, open, beat, timeout) = (self.endpoint.clone(), self.open.clone(), self.beat, self.timeout);
         let work = move || {
             pass.make_room(|source| wants.contains_key(&source))?;
-            let copy = |(source, ranks)| {
-                let request = pass.request(source, ranks)?;
+            let copy = |earlier: Brought, (source, ranks)| {
+                let (request, called) = (pass.request(source, ranks)?, Instant::now());
                 let stream =
                     enter(&open, endpoint.reach_within(source, Purpose::Stock(epoch), beat, timeout)?, timeout)?;
                 let mut to = outflow(&stream)?;
                 to.write_all(&wire::encode(&request)).and_then(|()| to.flush())?;
-                pass.receive(source, &mut Inflow::new(&*stream), room_bytes())
+                stream.peek(&mut [0])?;
+                let calling = earlier.calling + called.elapsed();
+                let bytes = earlier.bytes + pass.receive(source, &mut Inflow::new(&*stream), room_bytes())?;
+                Ok(Brought { bytes, calling })
             };
-            wants.into_iter().map(copy).sum()
+            wants.into_iter().try_fold(Brought::default(), copy)
         };
         mailbox::spawn("stock", move || tell(work()))
     }

@@ -91,6 +91,15 @@ fn a_slow_link_stops_no_commit_and_the_copies_are_right() {
 }
 
 #[test]
+fn a_far_machine_is_taken_in_though_each_call_is_slow() {
+    let mut world = back(1, Duration::ZERO);
+    world.copying.call_time = millis(1200);
+    let since = world.now;
+    world.wait_until_whole().unwrap();
+    assert!(world.now - since < 8 * STEP, "it took {:?}", world.now - since);
+}
+
+#[test]
 fn a_job_that_answers_requests_takes_it_in_after_an_answer() {
     let mut world = back(1, Duration::ZERO);
     world.view(0).unwrap().longest_request = Some(5 * STEP);

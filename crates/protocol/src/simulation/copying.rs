@@ -7,7 +7,7 @@ use std::time::Duration;
 use hashferry_store::{Epoch, Pass, is_disk_error};
 
 use super::world::{Checked, Due, World};
-use crate::{PassEnd, Wants};
+use crate::{Brought, PassEnd, Wants};
 
 #[derive(Default)]
 pub struct Copying {
@@ -17,6 +17,8 @@ pub struct Copying {
     pub is_of_engine: bool,
     /// What each byte takes that one of these machines fetches or stocks.
     pub byte_times: BTreeMap<u16, Duration>,
+    /// What a pass waits for each source's answer to begin.
+    pub call_time: Duration,
     /// All that has been sent while the job stood still.
     pub fetched_bytes: usize,
     /// What a check of a store takes, besides a moment, and how many have begun.
@@ -36,7 +38,7 @@ pub struct PassUnderWay {
     wants: Wants,
     /// What the last has sent.
     arriving: Option<(u16, Vec<u8>)>,
-    bytes: u64,
+    brought: Brought,
 }
 
 impl Copying {
@@ -92,7 +94,9 @@ impl World {
 
     pub fn begin_pass(&mut self, machine: u16, number: u64, epoch: Epoch, wants: Wants) {
         let pass = self.agent(machine).expect("it lives").runner.stock.begin_pass(epoch);
-        self.copying.passes.insert(machine, PassUnderWay { number, pass, epoch, wants, arriving: None, bytes: 0 });
+        self.copying
+            .passes
+            .insert(machine, PassUnderWay { number, pass, epoch, wants, arriving: None, brought: Brought::default() });
         self.soon(machine, Due::Pass(number));
     }
 
@@ -109,7 +113,7 @@ impl World {
                 self.copying.passes.insert(machine, own);
                 return Ok(());
             }
-            Ok(true) => PassEnd::Whole(own.bytes),
+            Ok(true) => PassEnd::Whole(own.brought),
             // A fuse that has blown is no lack of room.
             Err(error) if is_disk_error(error) && self.copying.stock_room_bytes.is_none() => PassEnd::Unstored,
             Err(error) => PassEnd::by(error, self.agent(machine).expect("it lives").node.standing()),
@@ -129,7 +133,7 @@ impl World {
                 } else {
                     self.rng.usize(..bytes.len())
                 };
-                own.bytes += own.pass.receive(
+                own.brought.bytes += own.pass.receive(
                     source,
                     &mut &bytes[..arrived],
                     self.copying.stock_room_bytes.unwrap_or(u64::MAX),
@@ -142,7 +146,8 @@ impl World {
         let agent = self.agent(self.host_at(machine, source)).ok_or(io::ErrorKind::ConnectionRefused)?;
         let store = agent.crew.as_ref().filter(|crew| crew.epoch == own.epoch).and_then(|crew| crew.store.as_ref());
         store.ok_or(io::ErrorKind::UnexpectedEof)?.offer(agent.ident.life, &request, &mut bytes)?;
-        match self.copying.time_for(machine, bytes.len()) {
+        own.brought.calling += self.copying.call_time;
+        match self.copying.call_time + self.copying.time_for(machine, bytes.len()) {
             Duration::ZERO => self.soon(machine, Due::Pass(own.number)),
             time => self.after(time, machine, Due::Pass(own.number)),
         }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use hashferry_protocol::{PassEnd, Wants};
+use hashferry_protocol::{Brought, PassEnd, Wants};
 use hashferry_store::Epoch;
 
 use super::Agent;
@@ -34,9 +34,9 @@ impl Agent<'_> {
         }
     }
 
-    pub(super) fn end_pass(&mut self, number: u64, result: io::Result<u64>, now: Duration) {
+    pub(super) fn end_pass(&mut self, number: u64, result: io::Result<Brought>, now: Duration) {
         let end = match &result {
-            Ok(bytes) => PassEnd::Whole(*bytes),
+            Ok(brought) => PassEnd::Whole(*brought),
             Err(error) => PassEnd::by(error, self.node.standing()),
         };
         self.node.passed(number, end, now);
