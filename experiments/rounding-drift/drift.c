@@ -13,7 +13,8 @@ typedef struct {
 } angle;
 
 // Each gives the new value of one end. Only the last uses the low parts.
-#define WAY(name) static inline double name(angle by, double own, double other, double low, double other_low, double* new_low)
+#define WAY(name) \
+    static inline double name(angle by, double own, double other, double low, double other_low, double* new_low)
 #pragma GCC diagnostic ignored "-Wunused-parameter"
 
 WAY(plain) { return by.cos * own + by.sin * other; }
@@ -32,40 +33,40 @@ static double draw(void) { return rand() / (RAND_MAX + 1.0); }
 
 static double high[2][PAIRS], low[2][PAIRS];
 
-#define TURN(way, by, at)                                                                                   \
-    do {                                                                                                    \
-        double a = high[0][at], b = high[1][at], a_low = low[0][at], b_low = low[1][at];                    \
-        high[0][at] = way(by, a, b, a_low, b_low, &low[0][at]);                                             \
-        high[1][at] = way((angle){by.cos, -by.sin}, b, a, b_low, a_low, &low[1][at]);                       \
+#define TURN(way, by, at) \
+    do { \
+        double a = high[0][at], b = high[1][at], a_low = low[0][at], b_low = low[1][at]; \
+        high[0][at] = way(by, a, b, a_low, b_low, &low[0][at]); \
+        high[1][at] = way((angle){by.cos, -by.sin}, b, a, b_low, a_low, &low[1][at]); \
     } while (0)
 
 // The reference has the same sines and cosines. Every other gate undoes the one before.
-#define MEASURE(way)                                                                                        \
-    do {                                                                                                    \
-        double worst = 0;                                                                                   \
-        int over = 0;                                                                                       \
-        srand(1);                                                                                           \
-        for (int number = 0; number < CASES; number++) {                                                    \
-            double size = pow(10, -8.5 + 3 * draw()), start = 0.5 + draw() / 2;                             \
-            angle by = {cos(size), sin(size)};                                                              \
-            __float128 a = start, b = 0;                                                                    \
-            high[0][0] = start, high[1][0] = low[0][0] = low[1][0] = 0;                                     \
-            for (int gate = 0; gate < GATES; gate++, by.sin = -by.sin) {                                    \
-                __float128 next = by.cos * a + by.sin * b;                                                  \
-                b = by.cos * b - by.sin * a, a = next;                                                      \
-                TURN(way, by, 0);                                                                           \
-            }                                                                                               \
-            double apart = fabs((double)(high[0][0] - a)) / start;                                          \
-            worst = fmax(worst, apart), over += apart > 1e-12;                                              \
-        }                                                                                                   \
-        for (int at = 0; at < PAIRS; at++) high[0][at] = draw(), high[1][at] = draw();                      \
-        angle by = {cos(0.3), sin(0.3)};                                                                    \
-        clock_t began = clock();                                                                            \
-        for (int pass = 0; pass < PASSES; pass++) {                                                         \
-            for (int at = 0; at < PAIRS; at++) TURN(way, by, at);                                           \
-            __asm__ volatile("" : : "r"(high), "r"(low) : "memory");                                        \
-        }                                                                                                   \
-        double nanoseconds = 1e9 * (double)(clock() - began) / CLOCKS_PER_SEC / PASSES / PAIRS;             \
+#define MEASURE(way) \
+    do { \
+        double worst = 0; \
+        int over = 0; \
+        srand(1); \
+        for (int number = 0; number < CASES; number++) { \
+            double size = pow(10, -8.5 + 3 * draw()), start = 0.5 + draw() / 2; \
+            angle by = {cos(size), sin(size)}; \
+            __float128 a = start, b = 0; \
+            high[0][0] = start, high[1][0] = low[0][0] = low[1][0] = 0; \
+            for (int gate = 0; gate < GATES; gate++, by.sin = -by.sin) { \
+                __float128 next = by.cos * a + by.sin * b; \
+                b = by.cos * b - by.sin * a, a = next; \
+                TURN(way, by, 0); \
+            } \
+            double apart = fabs((double)(high[0][0] - a)) / start; \
+            worst = fmax(worst, apart), over += apart > 1e-12; \
+        } \
+        for (int at = 0; at < PAIRS; at++) high[0][at] = draw(), high[1][at] = draw(); \
+        angle by = {cos(0.3), sin(0.3)}; \
+        clock_t began = clock(); \
+        for (int pass = 0; pass < PASSES; pass++) { \
+            for (int at = 0; at < PAIRS; at++) TURN(way, by, at); \
+            __asm__ volatile("" : : "r"(high), "r"(low) : "memory"); \
+        } \
+        double nanoseconds = 1e9 * (double)(clock() - began) / CLOCKS_PER_SEC / PASSES / PAIRS; \
         printf("%-10s worst %.1e, over 1e-12 in %d of %d, %.2f ns a pair\n", #way, worst, over, CASES, nanoseconds); \
     } while (0)
 

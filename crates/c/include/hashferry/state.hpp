@@ -226,9 +226,9 @@ private:
 
     Variable(decltype(hf_variable_own)* declare, World& world, const std::string& name, const T& initial)
         : Base(typename Base::Handle(world.steps_under_way(), [&](auto array) {
-              world.name_type<T>();
-              return declare(world.get(), name.c_str(), Base::Layout::type, Base::Layout::width, &initial, array);
-          }).template within<Variable>()) {}
+                   world.name_type<T>();
+                   return declare(world.get(), name.c_str(), Base::Layout::type, Base::Layout::width, &initial, array);
+               }).template within<Variable>()) {}
 
     // The room is the caller's temporary, since a value that is returned may pick up stray bytes again.
     static const T& tidied(const T& value, [[maybe_unused]] std::shared_ptr<T>&& room = nullptr) {

@@ -58,7 +58,8 @@ public:
         depth_--;
         require(
             std::ranges::none_of(moves_, [&](const Move& move) { return changes_order(move); }),
-            "a step has swapped or assigned the handles of state that was declared before it, or turned a ring of them, "
+            "a step has swapped or assigned the handles of state that was declared before it, or turned a ring of "
+            "them, "
             "which no commit would hold; swap the contents, as with std::swap_ranges, or choose by the step's number");
         moves_ = std::move(outer);
         for (const auto& variable : untidy_)
@@ -116,8 +117,7 @@ template <class T, auto Free>
 class Declared {
 public:
     // `call` fills the handle in. State that is never saved may go anywhere.
-    Declared(Steps& steps, auto&& call, bool is_saved = true)
-        : steps_(&steps), handle_(make<Handle<T, Free>>(call)) {
+    Declared(Steps& steps, auto&& call, bool is_saved = true) : steps_(&steps), handle_(make<Handle<T, Free>>(call)) {
         if (is_saved) steps.watch(place_ = std::make_shared<Place>(Place{address(), sizeof(*this), steps.depth()}));
     }
 
