@@ -7,9 +7,10 @@
 **Cause.** Ranks name their steps or their latest build with no commit, so nothing showed that their attempt still stood.
 
 **Fix.** A desk serves a client only once [all members have been heard](../../crates/protocol/src/serving/approval.rs) in its attempt, after the client has taken its seat.
+A second model then showed that a client which was seated before the cut could still read stale steps. So each request for the notes now waits in the same way.
 
 **Not chosen.** A commit before each such answer is no proof after a resize, where the job may rest on its old commit. Closing the desk after a silence only shortens the window.
 
-**Cost.** A client's first request at each desk waits for two directives and a report from every host. Clients that come together share those.
+**Cost.** A client's first request at each desk, and each for the notes, waits for two directives and a report from every host. Clients that come together share those.
 
-**Tests.** `a_desk_that_may_have_been_replaced_serves_no_new_client`, which catches the planted `ServeUnheard`, and `a_host_that_has_been_replaced_unawares_tells_no_client_of_fewer_steps`.
+**Tests.** `a_desk_that_may_have_been_replaced_serves_no_new_client_and_no_read`, which catches the planted `ServeUnheard`, and `a_host_that_has_been_replaced_unawares_tells_no_client_of_fewer_steps`.

@@ -26,6 +26,8 @@ pub struct Service {
     pub timeout: Duration,
     /// Where a line takes several requests, this is [told](RecapSource::note_reply) of each reply.
     pub lines: RecapSource,
+    /// Whether a request reads what other clients may have changed, and makes no commit.
+    pub is_read: fn(&[u8]) -> bool,
 }
 
 enum Message {
@@ -41,7 +43,7 @@ pub fn ask(
     requests: Receiver<Vec<u8>>,
     mut events: impl FnMut(Event) -> Result<(), Error>,
 ) -> Result<(), Error> {
-    let Service { hosts, port, secret, identity, timeout, lines } = service;
+    let Service { hosts, port, secret, identity, timeout, lines, is_read } = service;
     let found = resolve_all(hosts.clone(), timeout);
     let addresses: Vec<_> = found.iter().map(|ips| Some(SocketAddr::new(ips.as_ref().ok()?[0], port))).collect();
     if addresses.iter().all(Option::is_none) {
@@ -51,6 +53,7 @@ pub fn ask(
     let cannot_start = |error| system::blame("cannot call the job", &error, ErrorKind::Failed);
     // Neither source can get far ahead of this loop.
     let ((heard, messages), mut client) = (channel(), Client::new());
+    client.backlog.is_read = is_read;
     let (offers, replies) = (heard.clone(), heard.clone());
     lines.on_reply(move || drop(replies.send(Message::Replied)));
     client.fill_from(requests, move |request| offers.send(Message::Request(request)).is_ok()).map_err(cannot_start)?;

@@ -172,7 +172,14 @@ mod tests {
 
     #[test]
     fn every_flipped_bit_ends_the_connection_before_its_message() {
-        let ask = Ask { attempt: 3, oldest: 7, link: 1, holder: None, wish: Wish::Request(7, vec![1; 20].into()) };
+        let ask = Ask {
+            attempt: 3,
+            oldest: 7,
+            link: 1,
+            holder: None,
+            is_read: false,
+            wish: Wish::Request(7, vec![1; 20].into()),
+        };
         let whole = Chain::default().chunk(&wire::encode(&ask));
         assert_eq!(read::<Ask>(&whole).messages, [ask]);
         for bit in 0..8 * whole.len() {

@@ -22,7 +22,15 @@ pub fn ask(arguments: &Ask) -> Result<()> {
     let timeout = arguments.timeout.unwrap_or(Launch::TIMEOUT);
     let (hosts, port, secret) = cluster::way_to_job(&arguments.call, timeout)?;
     let job = input::job(&arguments.job, None)?;
-    let service = Service { hosts, port, secret, identity: job.fingerprint(), timeout, lines: RecapSource::default() };
+    let service = Service {
+        hosts,
+        port,
+        secret,
+        identity: job.fingerprint(),
+        timeout,
+        lines: RecapSource::default(),
+        is_read: hashferry_workloads::pauli::Dialogue::is_read,
+    };
     let Job::Pauli(job) = job else {
         return Err(usage(format!("`ask` needs a pauli job, which {} is not", arguments.job.display())));
     };

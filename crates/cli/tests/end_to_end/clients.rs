@@ -295,6 +295,7 @@ fn a_malformed_or_oversized_request_gets_an_error_and_the_job_goes_on() {
             identity: job.fingerprint(),
             timeout: Duration::from_secs(180),
             lines: Default::default(),
+            is_read: |_| false,
         };
         let mut events = Vec::new();
         let note = |event| {

@@ -2,7 +2,7 @@
 //!
 //! A host that is cut off may not know that it has been replaced, and its ranks can answer some requests with no commit.
 //! So a client is served only once all members have been heard in this attempt, after it has taken its seat. No later
-//! attempt can have begun before that.
+//! attempt can have begun before that. A request that only reads takes the seat anew.
 
 use serde::{Deserialize, Serialize};
 

@@ -18,6 +18,8 @@ pub struct Backlog {
     pub holder: Option<u64>,
     /// No desk has been [told](Wish::EndLine) of that yet.
     pub has_ended_line: bool,
+    /// See [`Ask::is_read`].
+    pub is_read: fn(&[u8]) -> bool,
 }
 
 /// What one desk has been told since it opened. A client may have several, since an agent that wakes from a pause can
@@ -61,6 +63,7 @@ impl Backlog {
             reply_bytes: 0,
             holder: None,
             has_ended_line: false,
+            is_read: |_| false,
         }
     }
 
@@ -103,7 +106,15 @@ impl Backlog {
             _ => return None,
         };
         session.released_bytes = Some(self.reply_bytes);
-        Some(Ask { attempt: session.attempt, link: session.link, oldest: self.oldest, holder: self.holder, wish })
+        let is_read = matches!(&wish, Wish::Request(_, request) if (self.is_read)(request));
+        Some(Ask {
+            attempt: session.attempt,
+            link: session.link,
+            oldest: self.oldest,
+            holder: self.holder,
+            is_read,
+            wish,
+        })
     }
 
     /// Sends one or announces one, if the desk allows that.

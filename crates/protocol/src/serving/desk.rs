@@ -92,7 +92,7 @@ impl Desk {
         allowance: Allowance,
         ask: Ask,
     ) -> Result<Option<Link>, &'static str> {
-        let Ask { attempt, oldest, holder, wish, .. } = ask;
+        let Ask { attempt, oldest, holder, is_read, wish, .. } = ask;
         if attempt != self.attempt {
             return Ok(None);
         }
@@ -100,17 +100,22 @@ impl Desk {
             return Err("an id is out of range");
         }
         self.turns.iter_mut().for_each(|turns| turns.recall(holder));
-        let place = self.seats.iter().position(|seat| seat.client == client).unwrap_or_else(|| {
+        let place = self.seats.iter().position(|seat| seat.client == client);
+        // A reader knows all that the job has answered.
+        let needs_approval = (place.is_none() || is_read) && !self.has_reader && !Mutation::ServeUnheard.is_active();
+        let place = place.unwrap_or_else(|| {
             if self.seats.len() >= MAX_CLIENTS {
                 let is_spare = |seat: &Seat| seat.link.is_err() && self.holder() != Some(seat.client);
                 self.seats.iter().position(is_spare).and_then(|place| self.seats.remove(place));
             }
-            // A reader knows all that the job has answered.
-            self.taken_seats += u64::from(!self.has_reader && !Mutation::ServeUnheard.is_active());
-            self.seats.push_back(Seat::new(client, self.taken_seats, link, oldest));
+            self.seats.push_back(Seat::new(client, link, oldest));
             self.seats.len() - 1
         });
         let seat = &mut self.seats[place];
+        if needs_approval {
+            self.taken_seats += 1;
+            seat.number = self.taken_seats;
+        }
         let old_link = seat.move_to(Ok(link));
         seat.let_go_before(oldest);
         seat.note_progress();

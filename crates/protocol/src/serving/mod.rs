@@ -50,6 +50,8 @@ pub struct Ask {
     pub oldest: u64,
     /// The client that has the [turn](ToClient::Turn), as far as this one knows.
     pub holder: Option<u64>,
+    /// Its request reads what other clients may have changed, and makes no commit. So it needs a new [`Approval`].
+    pub is_read: bool,
     pub wish: Wish,
 }
 

@@ -18,7 +18,7 @@ pub struct Announced {
 /// Its ids count up through the replies, the requests that have come, and those that are announced.
 pub struct Seat {
     pub client: u64,
-    /// How many had been taken, with this one.
+    /// How many had been taken when this one last was.
     pub number: u64,
     /// Or else since when it has had none.
     pub link: Result<Link, Duration>,
@@ -47,11 +47,11 @@ fn charge(bytes: u64) -> u64 {
 }
 
 impl Seat {
-    pub fn new(client: u64, number: u64, link: Link, oldest: u64) -> Self {
+    pub fn new(client: u64, link: Link, oldest: u64) -> Self {
         let (replies, requests, arrivals, announced) = Default::default();
         Self {
             client,
-            number,
+            number: 0,
             link: Ok(link),
             oldest,
             replies,

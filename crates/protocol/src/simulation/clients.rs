@@ -397,13 +397,20 @@ fn a_holder_that_asks_nothing_gives_way_after_the_timeout_and_gets_the_turn_agai
     assert_eq!(service.run(usize::MAX), Ok(true));
 }
 
-/// The desk's host is cut off, alone or with the leader, and a client reaches only that one.
-fn serves_newcomer_behind_a_cut(side: &[u16]) -> bool {
+/// The desk's host is cut off, alone or with the leader, and a client reaches only that one. The client is new, or
+/// else it has been served there before and now reads.
+fn serves_behind_a_cut(side: &[u16], is_new: bool) -> bool {
     let mut service = Service::new(1, false, 1);
     service.clients.iter_mut().for_each(|client| client.is_away = true);
-    (0..10).for_each(|_| service.tick().unwrap());
+    (service.clients[0].backlog, service.clients[0].is_away) = (Backlog::new(0), is_new);
+    (0..40).for_each(|_| service.tick().unwrap());
     service.world.partition(side);
-    service.clients[0].is_away = false;
+    let client = &mut service.clients[0];
+    client.is_away = false;
+    if !is_new {
+        client.backlog.is_read = |_| true;
+    }
+    client.backlog.push(vec![0, 0]);
     let old = service.hosts[&0].epoch;
     while service.served.is_empty() {
         service.tick().unwrap();
@@ -412,11 +419,11 @@ fn serves_newcomer_behind_a_cut(side: &[u16]) -> bool {
 }
 
 #[test]
-fn a_desk_that_may_have_been_replaced_serves_no_new_client() {
-    for side in [&[0][..], &[0, 1]] {
-        assert!(!serves_newcomer_behind_a_cut(side), "{side:?}");
+fn a_desk_that_may_have_been_replaced_serves_no_new_client_and_no_read() {
+    for (side, is_new) in [(&[0][..], true), (&[0, 1], true), (&[0], false), (&[0, 1], false)] {
+        assert!(!serves_behind_a_cut(side, is_new), "{side:?} {is_new}");
         plant(Some(Mutation::ServeUnheard));
-        let is_caught = serves_newcomer_behind_a_cut(side);
+        let is_caught = serves_behind_a_cut(side, is_new);
         plant(None);
         assert!(is_caught, "{side:?}");
     }

@@ -151,6 +151,13 @@ impl<'a> Dialogue<'a> {
         postcard::to_stdvec(&Report::TooLarge(cause)).expect("plain data serialises")
     }
 
+    /// Whether a request asks for the notes, which the ranks report with no commit.
+    pub fn is_read(request: &[u8]) -> bool {
+        // Only its offset follows.
+        let start = self::request(&[], &Order::Recall { start: 0 });
+        request.starts_with(&start[..start.len() - 1])
+    }
+
     /// Takes up the steps that the job's commit holds.
     pub fn begin(job: PauliJob, input: Input, ask: Ask<'a>, recap: Recap<'a>) -> Result<Self, Broken> {
         let mut dialogue = Self {

@@ -35,6 +35,8 @@ pub fn converse(job: &PauliJob, lines: &[Value], processes: u32, losses: &[usize
         let mut ask = |request: Vec<u8>| {
             let is_lost = losses.contains(&sizes.len());
             sizes.push(request.len());
+            let order = postcard::from_bytes(&Request::decode(&request).growth).unwrap();
+            assert_eq!(Dialogue::is_read(&request), matches!(order, orders::Order::Recall { .. }));
             ranks((sizes.len() as u64, request), is_lost)
         };
         let mut dialogue = Dialogue::begin(job.clone(), Input::default(), &mut ask, &drop).unwrap();
