@@ -59,8 +59,8 @@ def expect(status: int, text: str = "", options: str = "-n1", **variables: str) 
         ("read(f'/proc/self/fd/{os.open(\"case\", 0)}/../deck')", "echo 2 > deck", "deck has changed"),
         ("read(f'/proc/{os.getpid()}/root{os.getcwd()}/link')", "ln -sf other link", "link has changed"),
         ("os.path.exists('/proc/thread-self/cwd/more')", "echo 2 > more", "more, which the job has looked for"),
-        ("shell('touch deck'), read('deck')", "echo 2 > deck", "deck has changed"),
-        ("shell('echo 5 > draft; ln draft deck; mv -n draft deck'), read('deck')", "echo 2 > deck", ", deck has"),
+        ("shell('touch deck'), read('deck')", "echo 2 > deck", "deck has changed. Undo"),
+        ("shell('echo 5 > draft; ln draft deck; mv -n draft deck'), read('deck')", "echo 2 > deck", "changed. Undo"),
         ("shell('ln -s other link'), read('link')", "ln -sf other link", "link has changed"),
         ("shell('mkdir case; rm -f case/deck; ls case')", "cp deck case", "has gained case/deck"),
         ("os.path.exists('other')", "rm other", "other, which the job has looked for, is gone"),
@@ -356,7 +356,7 @@ def test_an_empty_file_is_a_signal_if_the_job_looks_for_it_again(where: str, loo
         expect(0)
 
 
-@pytest.mark.parametrize("look", ["os.path.exists('pause')"])
+@pytest.mark.parametrize("look", ["os.path.exists('pause')", "glob.glob('pau*')"])
 def test_a_name_is_a_signal_once_the_job_has_seen_it_come(look: str) -> None:
     os.mkfifo("asked")
     prepare(f"{look}, open('asked', 'w').close(), read('asked'), {look}")
@@ -365,6 +365,23 @@ def test_a_name_is_a_signal_once_the_job_has_seen_it_come(look: str) -> None:
     for line in [":", "rm pause"]:
         shell(line)
         expect(0)
+
+
+def test_a_listing_holds_the_names_that_were_there_at_the_call() -> None:
+    os.mkfifo("asked")
+    prepare(start="os.listdir('case'), open('asked', 'w').close(), read('asked')")
+    with subprocess.Popen(["sh", "-c", ": < asked; cp deck case; : > asked"]):
+        expect(0)
+    with subprocess.Popen(["sh", "-c", ": < asked; : > asked"]):
+        expect(2, "has gained case/deck")
+
+
+def test_a_variable_that_has_changed_is_named_if_the_solver_has_its_name() -> None:
+    prepare(start="os.getenv('COUPLING')")
+    finish()
+    words = [hashferry.executable(), "run", "-n1", "--dir=state", "--", "sh", "job"]
+    ended = subprocess.run(["env", "COUPLING=2", "UNUSED=1", *words], capture_output=True, text=True, check=True)
+    assert "the variable COUPLING has changed" in ended.stderr and "UNUSED" not in ended.stderr, ended.stderr
 
 
 def test_a_listed_folder_may_gain_the_logs_of_later_launches() -> None:
@@ -584,6 +601,13 @@ def test_a_deck_in_memory_is_checked_though_it_is_opened_for_both() -> None:
         finish()
         shell(f"echo 2 > {deck.name}")
         expect(2)
+
+
+@known_issue
+def test_a_variable_that_the_solver_reads_may_not_change() -> None:
+    prepare(start="os.getenv('COUPLING')")
+    finish()
+    expect(2, COUPLING="2")
 
 
 @known_issue

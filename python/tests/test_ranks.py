@@ -138,8 +138,9 @@ def under_mpirun(solver: str, *words: str | Path) -> list[str | Path]:
 
 
 def test_ranks_under_mpirun_take_an_interface_and_an_interval_for_commits(tmp_path: Path) -> None:
+    program = under_mpirun("paced.py", tmp_path / "state")
     refused, failed, resumed = (
-        subprocess.run(under_mpirun("paced.py", tmp_path / "state", name), capture_output=True, text=True, timeout=50)
+        subprocess.run(["env", f"INTERFACE={name}", *program], capture_output=True, text=True, timeout=50)
         for name in ("absent0", "lo", "absent0,lo")
     )
     assert "no interface named absent0" in refused.stderr, refused.stderr

@@ -29,17 +29,20 @@ def contain(mount: str) -> None:
     Path("job").write_text(f"exec unshare -rm sh -c '{mount} && exec {PYTHON}'")
 
 
-def test_a_rank_may_read_its_deck_from_a_file_server_that_it_has_started() -> None:
+# With the option, the mount is closed to all outside the container.
+@pytest.mark.parametrize("option", ["", "-o allow_other"])
+def test_a_rank_may_read_its_deck_from_a_file_server_that_it_has_started(option: str) -> None:
     if not os.access("/dev/fuse", os.W_OK):
         pytest.skip("a file server, which needs /dev/fuse")
     compile_c("file_server", "$(pkg-config --cflags --libs fuse3)")
     shell("mkdir behind; cp deck behind")
     prepare("read('case/deck'), os.listdir('behind')")
     # It stays in the rank's group, and so ends with it.
-    contain("{ ./file_server -f -s case & } && until [ -e case/deck ]; do kill -0 $! || exit; sleep 0.01; done")
+    wait = "until [ -e case/deck ]; do kill -0 $! || exit; sleep 0.01; done"
+    contain(f"{{ ./file_server -f -s {option} case & }} && {wait}")
     for line, expected in [(":", 0), (":", 0), ("echo 2 > behind/deck", 2)]:
         shell(line)
-        expect(expected, "case/deck has changed" * bool(expected))
+        expect(expected, "/deck has changed" * bool(expected))
 
 
 @pytest.mark.parametrize(
@@ -85,6 +88,12 @@ def test_a_32_bit_program_is_refused() -> None:
     expect(0, options="-n1 --inputs-named")
 
 
+def test_a_rank_that_waits_for_its_tracer_is_not_called_stopped() -> None:
+    wake = "signal.raise_signal(signal.SIGCHLD)"
+    prepare(f"[{wake} for _ in iter(lambda: time.monotonic() > end, True)]", "end = time.monotonic() + 4")
+    assert "is stopped" not in command("run", "-n2", "--no-commit", "--timeout=1s", "--", "sh", "job").stderr
+
+
 def test_a_tracer_outlives_a_signal_for_all_of_a_jobs_processes() -> None:
     tracer = "$(sed -n 's/TracerPid://p' /proc/$$/status)"
     ended = command("watch", "sh", "-c", f"for name in TERM INT HUP USR1; do kill -$name {tracer}; done; cat deck")
@@ -105,7 +114,17 @@ def test_an_edit_that_lies_in_a_databases_log_is_refused(machines: int) -> None:
         expect(2, "has changed since the job wrote it", options)
 
 
-@pytest.mark.parametrize(("first", "option"), [("start", ""), ("then", "--accept-changes")])
+def test_a_file_that_the_job_has_removed_and_made_again_may_outlast_its_agent() -> None:
+    again = (
+        "os.kill(os.getppid(), signal.SIGSTOP); open('journal', 'w').write('2'); os.kill(os.getppid(), signal.SIGKILL)"
+    )
+    step = "open('journal', 'w').write('1'), os.remove('journal')"
+    prepare(step, then=f"os.path.exists('journal') and read('journal') or exec({again!r})")
+    expect(-signal.SIGKILL)
+    expect(0)
+
+
+@pytest.mark.parametrize(("first", "option"), [("step", ""), ("then", "--accept-changes")])
 def test_a_deck_that_the_job_has_only_made_empty_is_the_users(first: str, option: str) -> None:
     read = "os.read(os.open('more', os.O_RDWR | os.O_CREAT), 9) or os._exit(1)"
     prepare(**{first: read + "; world.checkpoint()" * (first == "then")})

@@ -34,16 +34,22 @@ pub struct Stamp {
 
 impl From<Metadata> for Stamp {
     fn from(file: Metadata) -> Self {
-        Self {
-            inode: (file.dev(), file.ino()),
-            bytes: file.len(),
-            modified: (file.mtime(), file.mtime_nsec()),
-            changed: Duration::new(file.ctime().max(0) as u64, file.ctime_nsec() as u32),
-        }
+        let [modified, changed] = [(file.mtime(), file.mtime_nsec()), (file.ctime(), file.ctime_nsec())];
+        Self::new((file.dev(), file.ino()), file.len(), modified, changed)
     }
 }
 
 impl Stamp {
+    /// An inode goes by its disk and its number, and a time by seconds and nanoseconds.
+    pub fn new(inode: (u64, u64), bytes: u64, modified: (i64, i64), changed: (i64, i64)) -> Self {
+        Self { inode, bytes, modified, changed: Duration::new(changed.0.max(0) as u64, changed.1 as u32) }
+    }
+
+    /// Whether the two are of one inode.
+    pub fn has_inode_of(&self, other: &Self) -> bool {
+        self.inode == other.inode
+    }
+
     /// Whether the two differ at most in the numbers of their disks and inodes, which a new mount may change.
     pub fn has_times_of(&self, other: &Self) -> bool {
         *self == Self { inode: self.inode, ..*other }

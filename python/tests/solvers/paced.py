@@ -3,6 +3,7 @@
 At the default pace, that would take minutes.
 """
 
+import os
 import sys
 
 from mpi4py import MPI
@@ -20,7 +21,7 @@ class Counted:
 
 host = f"127.0.0.{1 + MPI.COMM_WORLD.rank % 2}"
 with hashferry.join_among(
-    MPI.COMM_WORLD, "paced", dir=sys.argv[1], host=host, interface=sys.argv[2], commit_interval=0.001
+    MPI.COMM_WORLD, "paced", dir=sys.argv[1], host=host, interface=os.environ["INTERFACE"], commit_interval=0.001
 ) as world:
     while not world.is_resumed:
         if world.all_reduce(Counted.saves) >= 100 * world.size:

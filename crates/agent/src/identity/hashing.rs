@@ -10,6 +10,7 @@ use hashferry_control::Stamp;
 use hashferry_store::{BLOCK_BYTES, Folder, retry_unless};
 
 use super::Digest;
+use super::facts::Facts;
 use crate::bounds::FILE_CLOCK_LEAD;
 
 /// The longest tick of the clock by which Linux stamps files.
@@ -35,14 +36,14 @@ pub fn patiently<T>(look: impl FnMut() -> io::Result<T>) -> io::Result<T> {
 
 /// `None` unless it is a file or a folder. It opens that, since NFS may answer a plain `stat` from its cache.
 pub fn stamp_of(path: &Path) -> io::Result<Option<Stamp>> {
-    let cached = match patiently(|| path.metadata()) {
-        Ok(file) if file.is_file() || file.is_dir() => file,
+    let cached = match patiently(|| Facts::at(path)) {
+        Ok(file) if file.is_file() || file.kind().is_dir() => file.stamp,
         Err(error) if !shows_absence(&error) => return Err(error),
         _ => return Ok(None),
     };
-    match patiently(|| File::open(path)?.metadata()) {
-        Err(error) if shows_absence(&error) => Ok(Some(cached.into())),
-        file => Ok(Some(file?.into())),
+    match patiently(|| Facts::of(&File::open(path)?)) {
+        Err(error) if shows_absence(&error) => Ok(Some(cached)),
+        file => Ok(Some(file?.stamp)),
     }
 }
 
@@ -94,7 +95,7 @@ impl Digests {
 pub fn digest_while(path: &Path, folder: &Folder, is_same: impl Fn(Stamp) -> bool) -> io::Result<Option<Digest>> {
     let (file, mut hasher) = (folder.counted(|| File::open(path))?, blake3::Hasher::new());
     let mut hashed_bytes = None;
-    while is_same(folder.counted(|| file.metadata())?.into()) {
+    while is_same(folder.counted(|| Facts::of(&file))?.stamp) {
         if hashed_bytes.replace(hasher.count()) == Some(hasher.count()) {
             return Ok(Some(shorten(hasher.finalize())));
         }

@@ -7,10 +7,12 @@
 
 mod check;
 mod events;
+mod facts;
 mod former;
 mod hashing;
 mod imports;
 mod inputs;
+mod names;
 mod notes;
 mod opens;
 mod place;

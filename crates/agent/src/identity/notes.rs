@@ -89,6 +89,17 @@ pub struct Handed {
     pub roots: Option<Roots>,
 }
 
+/// What a rank was started with.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Start {
+    /// The arguments of its command.
+    pub words: Vec<Mark>,
+    /// Whether its launch accepted changes.
+    pub accepts: bool,
+    /// Only rank 0 has these.
+    pub variables: Vec<(OsString, Mark)>,
+}
+
 /// The folders from which a rank finds files by short names, as it joins.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Roots {

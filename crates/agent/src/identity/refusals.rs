@@ -1,5 +1,6 @@
 //! What a user is told when a list does not hold.
 
+use std::ffi::OsStr;
 use std::fmt::Display;
 use std::io;
 use std::path::Path;
@@ -54,6 +55,17 @@ impl Refusals<'_> {
             self.0.folder,
             self.accept()
         ))
+    }
+
+    /// This one refuses nothing.
+    pub fn variable(&self, name: &OsStr) -> String {
+        format!(
+            "warning: the variable {} has changed since the commits in {}, and the solver may read it. If the answer \
+             depends on it, it now mixes two calculations: start afresh, and name the variable with {}",
+            name.display(),
+            self.0.folder,
+            if self.0.placed.is_some() { "the setting env" } else { "--env" }
+        )
     }
 
     pub fn left_out(&self, name: &Name) -> Error {

@@ -8,7 +8,7 @@ use hashferry_store::{Chain, Commit, Folder};
 use serde::{Deserialize, Serialize};
 
 use super::former::{Given, Outset};
-use super::notes::{Handed, Mark, Note, Write};
+use super::notes::{Handed, Mark, Note, Start, Write};
 use super::place::Place;
 use super::stdin::Taken;
 use super::{Entry, Name};
@@ -37,6 +37,8 @@ pub enum Item {
     /// Replaces any earlier one of that rank.
     Handed(u32, Handed),
     Note(OsString, Note),
+    /// Replaces any earlier one of that rank.
+    Start(u32, Start),
 }
 
 impl Item {

@@ -466,7 +466,7 @@ impl Session {
         match message {
             ToAgent::Ready => {
                 check.note_ready(self.pid, self.shared.ranks[local_rank])?;
-                check.take_notice().into_iter().for_each(|notice| self.shared.tell(local_rank, News::Notice(notice)));
+                check.take_notices().into_iter().for_each(|notice| self.shared.tell(local_rank, News::Notice(notice)));
             }
             ToAgent::Cut(cut) | ToAgent::LocalSave(cut) => {
                 return check.annex(self.shared.ranks[local_rank], cut.safe_point, self.annex.len() as u64);

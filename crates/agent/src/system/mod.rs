@@ -37,7 +37,7 @@ pub use lookup::addresses_of;
 pub use memory::{KernelKills, default_parent_dir, free_memory_bytes, is_in_memory, mappable_bytes};
 pub use priority::make_nicer;
 use proc_file::field;
-pub use process::{Invocation, arguments_of, is_open_for_writing, start_time, variable_of};
+pub use process::{Invocation, arguments_of, is_open_for_writing, start_time, variable_of, variables_of};
 pub use resident::{SMALL_CACHES, shed_code, shed_last_stage, stay_small, take_small_caches};
 use rustix::io::Errno;
 use rustix::process::{Pid, Resource, Rlimit, getrlimit, setrlimit, test_kill_process};

@@ -31,7 +31,7 @@ pub fn variable_of(pid: u32, name: &str) -> Option<OsString> {
 }
 
 /// All names and values, as they were then.
-fn variables_of(pid: u32) -> Vec<(OsString, OsString)> {
+pub fn variables_of(pid: u32) -> Vec<(OsString, OsString)> {
     let split = |entry: &[u8]| {
         let mut parts = entry.splitn(2, |byte| *byte == b'=').map(|part| OsStr::from_bytes(part).to_owned());
         parts.next().zip(parts.next())

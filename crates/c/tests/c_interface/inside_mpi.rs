@@ -17,7 +17,9 @@ static TRAIL: LazyLock<Value> = LazyLock::new(|| json(&succeed(&mut mpirun(4, &P
 impl Turn {
     fn launch(&self, words: &str) -> Command {
         let mut command = mpirun(4, &PROGRAM);
-        command.args(words.split_whitespace()).current_dir(&self.folder).env("TMPDIR", self.folder.path());
+        // A file is checked only if an argument names it.
+        command.args(words.split(' ').filter(|word| word.starts_with("input=")));
+        command.env("WORDS", words).current_dir(&self.folder).env("TMPDIR", self.folder.path());
         command
     }
 
@@ -174,6 +176,20 @@ fn a_changed_input_is_refused_unless_the_settings_accept_it() {
     }
     assert_eq!(turn.finish("dir=state input=rate anyway=1"), 40);
     assert_eq!(turn.finish("dir=state input=rate"), 40);
+}
+
+#[test]
+fn so_are_other_arguments() {
+    let turn = turn();
+    let launch = |arguments: &str| {
+        let mut command = turn.launch("dir=state");
+        command.args(arguments.split(' '));
+        command
+    };
+    succeed(&mut launch("rate=3"));
+    assert!(fail(&mut launch("rate=5")).1.contains("has other arguments"));
+    ["rate=5 anyway=1", "rate=5"].iter().for_each(|arguments| drop(succeed(&mut launch(arguments))));
+    assert!(fail(&mut launch("rate=3")).1.contains("has other arguments"));
 }
 
 #[test]

@@ -1,6 +1,7 @@
 // A solver under mpirun that mixes MPI's collectives with rounds, replays and commits.
 //
-// Its arguments are NAME=VALUE: the settings dir, machines, every, timeout_ms and memory; hosts=N, which deals the
+// Its arguments, and the words of $WORDS, are NAME=VALUE. Only the words may differ in a launch that resumes.
+// They are the settings dir, machines, every, timeout_ms and memory; hosts=N, which deals the
 // ranks out to N loopback addresses, from the one of turn=K on; job=TEXT; and faults. At step `at`, rank `victim`
 // raises `signal`, or with signal=0 gives up. With odd=1 it has other settings than the rest. With gather=K it dies
 // after its K-th all-gather. With own_dir=PATH it has that for dir, and with latin=1 a host that is not UTF-8.
@@ -83,7 +84,13 @@ static void take_step(uint32_t rank) {
 
 int main(int argc, char** argv) {
     MPI_Init(&argc, &argv);
-    words = argv;
+    static char* all[64];
+    int count = 0;
+    for (; argv[count]; count++) all[count] = argv[count];
+    static char more[1024];
+    snprintf(more, sizeof more, "%s", getenv("WORDS") ? getenv("WORDS") : "");
+    for (char* word = strtok(more, " "); word; word = strtok(NULL, " ")) all[count++] = word;
+    words = all;
     MPI_Comm communicator = MPI_COMM_WORLD;
     int rank, size;
     MPI_Comm_rank(communicator, &rank);

@@ -141,6 +141,23 @@ fn rank_0_reads_its_input_on_no_other_host() {
     }
 }
 
+#[test]
+fn a_host_that_comes_once_the_launch_has_committed_accepts_no_other_standard_input() {
+    let cluster = Cluster::new("read deck\nexec SOLVER 1000000", "plodding");
+    let options = "--accept-changes --max-restarts 1000";
+    cluster.scratch.write("host-0/stdin", "3\n");
+    let mut hosts = cluster.start(EVERYONE, options);
+    hosts.iter_mut().for_each(|host| host.wait_for_log("committed round"));
+    hosts.remove(0).kill_all();
+    cluster.scratch.write("host-0/stdin", "4\n");
+    let mut again = cluster.start(&[0], options).remove(0);
+    let log = again.wait_for("a verdict", |run| {
+        Some(run.stderr()).filter(|log| log.contains("standard input has changed") || log.contains("committed round"))
+    });
+    assert!(!log.contains("committed round") && !log.contains("carrying on"), "{log}");
+    hosts.iter_mut().chain([&mut again]).for_each(Running::crash);
+}
+
 /// Only rank 0 loads `own.so`. Each host's is a system library with its mark at the end.
 pub fn cluster_with_library(marks: [u8; 3]) -> Option<Cluster> {
     let maps = fs::read_to_string("/proc/self/maps").unwrap();

@@ -12,6 +12,7 @@ use super::ranks::Rank;
 use super::writers::{TOLD_UNASKED, UNTOLD, mark_of_writer};
 use super::{Check, State};
 use crate::Error;
+use crate::identity::facts::Facts;
 use crate::identity::hashing::{is_newer, unix_time};
 use crate::identity::notes::{Left, Mark, Write, mark};
 use crate::identity::opens::{Change, Named, Seen, is_code};
@@ -215,7 +216,7 @@ impl Check {
         state.kept.remove(real);
         if self.is_own(state, real) {
             self.claim(state, mark(real), doer);
-            state.note_left(mark(real), Left::Gone);
+            state.removed.insert(mark(real));
             state.left_paths.remove(real);
         } else {
             self.claim(state, mark_of_name(mark(real)), doer);
@@ -269,7 +270,7 @@ impl Check {
     }
 
     pub(super) fn differs_from(&self, name: &Path, old: Option<Stamp>) -> bool {
-        self.folder.counted(|| name.symlink_metadata()).ok().map(Stamp::from) != old
+        self.folder.counted(|| Facts::of_name(name)).ok().map(|file| file.stamp) != old
     }
 
     pub(super) fn size_differs(&self, path: &Path, bytes: u64) -> bool {

@@ -108,6 +108,7 @@ impl Check {
         state.save_notes();
         if let Some(own) = state.ranks.get_mut(&rank).filter(|own| !own.is_saved) {
             stored::push(&mut annex, &Item::Handed(rank, own.handed.clone()));
+            stored::push(&mut annex, &Item::Start(rank, own.start.clone()));
             own.is_saved = true;
         }
         let saved = state.saved.range(..=safe_point).map(|(_, count)| *count).max().unwrap_or(0);
@@ -134,6 +135,7 @@ impl Check {
         let mut items: Vec<_> = others.map(|entry| Item::Entry(entry.clone(), None)).collect();
         items.extend(state.items.iter().cloned().chain(state.final_stdin.map(Item::Stdin)));
         items.extend(state.ranks.iter().map(|(rank, own)| Item::Handed(*rank, own.handed.clone())));
+        items.extend(state.ranks.iter().map(|(rank, own)| Item::Start(*rank, own.start.clone())));
         let epoch = state.epoch;
         drop(state);
         // Without the file, the change must only be accepted again.
@@ -216,6 +218,7 @@ impl Check {
                 Item::Entry(entry, place) => state.add(entry, place),
                 Item::Stdin(taken) => _ = state.inherited_stdin.get_or_insert(taken),
                 Item::Handed(rank, handed) => _ = state.committed_decks.entry(rank).or_insert(handed),
+                Item::Start(rank, start) => _ = state.committed_starts.entry(rank).or_insert(start),
                 Item::Note(path, note) => {
                     let latest = state.committed_notes.entry(path.into()).or_insert_with(|| note.clone());
                     if note.time > latest.time {

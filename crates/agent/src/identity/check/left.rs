@@ -19,6 +19,7 @@ const MOST_HASHED_BYTES: u64 = 64 << 20;
 impl State {
     /// The job has put something at this path.
     pub(super) fn expect_anything(&mut self, path: &Path) {
+        self.removed.remove(&mark(path));
         if self.left(path).is_some() {
             self.note_left(mark(path), Left::Unknown);
         }
@@ -38,6 +39,7 @@ impl Check {
             return;
         }
         let _ = self.catch_up(state);
+        std::mem::take(&mut state.removed).into_iter().for_each(|mark| state.note_left(mark, Left::Gone));
         let mut budget_bytes = MOST_HASHED_BYTES;
         for path in std::mem::take(&mut state.left_paths).into_iter().filter(|path| !self.inputs.is_output(path)) {
             let (Some(write), Ok(Some(stamp))) = (state.writes.get_mut(&mark(&path)), self.stamp_of(&path)) else {

@@ -45,7 +45,7 @@ impl Check {
         let leads_to_project = code
             .chain([self.working_folder.clone()])
             .any(|place| place.starts_with(&file.path) || end.as_ref().is_some_and(|end| place.starts_with(end)));
-        if leads_to_project { Ok(()) } else { self.note_listing(state, rank.doer(program), &link.join(LEADS)) }
+        if leads_to_project { Ok(()) } else { self.note_listing(state, rank.doer(program), &link.join(LEADS), None) }
     }
 
     /// As a listing, which is empty if no link is there. `None` if it is not held.

@@ -3,10 +3,8 @@
 //! They may not differ between two launches, but for those that the job makes or removes, or has seen come or go.
 
 use std::ffi::{OsStr, OsString};
-use std::fs::{self, DirEntry};
 use std::io;
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use super::changes::{Doer, mark_of_name};
@@ -14,9 +12,10 @@ use super::links::link_of;
 use super::looks::{Difference, as_given};
 use super::own::Bond;
 use super::{Check, State};
+use crate::identity::facts::Facts;
 use crate::identity::hashing::{patiently, shows_absence};
+use crate::identity::names::names_in;
 use crate::identity::notes::{Fact, Mark, mark};
-use crate::identity::opens::DRAFTS_END;
 use crate::system::container::real_path;
 use crate::{DiskWatch, Error};
 
@@ -31,26 +30,6 @@ fn split(path: &Path) -> (PathBuf, Vec<&OsStr>) {
     (PathBuf::from_iter(steps), pattern)
 }
 
-/// Whether a name starts and ends as the shell's pattern does.
-fn may_match(pattern: &OsStr, name: &OsStr) -> bool {
-    let (mut parts, name) = (pattern.as_bytes().split(|byte| b"*?[]".contains(byte)), name.as_bytes());
-    let start = parts.next().unwrap_or_default();
-    // Editors, NFS and Python leave their own files wherever they work.
-    let is_passing = (name.starts_with(b".") && !start.starts_with(b"."))
-        || name == b"__pycache__"
-        || name.ends_with(DRAFTS_END.as_bytes());
-    parts.next_back().map_or(name == start, |end| name.starts_with(start) && name.ends_with(end)) && !is_passing
-}
-
-/// A folder's name ends in a slash, since a listing shows which names are folders, with no look at them.
-fn name_of(entry: &DirEntry) -> io::Result<OsString> {
-    let (mut name, kind) = (entry.file_name(), entry.file_type()?);
-    if kind.is_dir() || (kind.is_symlink() && entry.path().is_dir()) {
-        name.push("/");
-    }
-    Ok(name)
-}
-
 /// Without a folder's slash, which the marks of the job's own names do not have.
 fn within(folder: &Path, name: &OsStr) -> PathBuf {
     folder.join(Path::new(name).components().as_path())
@@ -61,11 +40,18 @@ pub type Names = Vec<((Mark, Mark), PathBuf)>;
 
 impl Check {
     /// `path` is a folder's, and ends in a pattern. A name that comes or goes while the job looks on is a signal to it.
-    pub(super) fn note_listing(&self, state: &mut State, doer: Doer, path: &Path) -> Result<(), Error> {
+    /// Here and below, `seen` has the names that the tracer has found at the call. Otherwise they are listed now.
+    pub(super) fn note_listing(
+        &self,
+        state: &mut State,
+        doer: Doer,
+        path: &Path,
+        seen: Option<&[OsString]>,
+    ) -> Result<(), Error> {
         match state.fact(path) {
             Some(Fact::Names { marks, .. }) if state.has_started => {
                 let excuses =
-                    Vec::from_iter(self.compare_names(state, path, marks)?.into_iter().map(|one| one.excuses));
+                    Vec::from_iter(self.compare_names(state, path, marks, seen)?.into_iter().map(|one| one.excuses));
                 for marks in excuses {
                     if !marks.iter().any(|mark| self.is_marked(state, *mark)) {
                         self.claim(state, marks[0], doer);
@@ -73,13 +59,21 @@ impl Check {
                 }
             }
             Some(_) => {}
-            None => self.names_fact(state, path)?.into_iter().for_each(|fact| state.add_note(path, fact, Bond::Looked)),
+            None => self
+                .names_fact(state, path, seen)?
+                .into_iter()
+                .for_each(|fact| state.add_note(path, fact, Bond::Looked)),
         }
         Ok(())
     }
 
-    pub(super) fn names_fact(&self, state: &State, path: &Path) -> Result<Option<Fact>, Error> {
-        Ok(self.names_at(state, path)?.map(|names| {
+    pub(super) fn names_fact(
+        &self,
+        state: &State,
+        path: &Path,
+        seen: Option<&[OsString]>,
+    ) -> Result<Option<Fact>, Error> {
+        Ok(self.names_at(state, path, seen)?.map(|names| {
             let marks = names.into_iter().map(|(marks, _)| marks).collect();
             Fact::Names { marks, machine: self.config.machine }
         }))
@@ -91,10 +85,11 @@ impl Check {
         state: &State,
         path: &Path,
         old: &[(Mark, Mark)],
+        seen: Option<&[OsString]>,
     ) -> Result<Vec<Difference>, Error> {
         let (given, link) = (as_given(path), link_of(path));
         let is_there = self.has_folder(state, &link.map_or_else(|| split(path).0.join("*"), Into::into));
-        let Some(now) = self.names_at(state, path)?.filter(|_| is_there) else { return Ok(Vec::new()) };
+        let Some(now) = self.names_at(state, path, seen)?.filter(|_| is_there) else { return Ok(Vec::new()) };
         let gains = now.iter().filter(|((name, _), _)| old.binary_search_by_key(name, |old| old.0).is_err());
         let outputs = self.inputs.listing.outputs.iter().map(|output| self.working_folder.join(output));
         let outputs = Vec::from_iter(outputs.map(|output| mark(PathBuf::from_iter(self.shorten(&output)))));
@@ -121,18 +116,10 @@ impl Check {
             let is_deep = *step == "**" && !rest.is_empty();
             searches.extend(is_deep.then(|| (inner.clone(), rest)));
             DiskWatch::note_life();
-            let entries = match fs::read_dir(folder.join(&inner)) {
-                Err(error) if shows_absence(&error) => continue,
-                entries => entries?,
-            };
-            for entry in entries.filter(|entry| entry.as_ref().map_or(true, |own| may_match(step, &own.file_name()))) {
-                // A name may go while it is listed.
-                let (name, entry) = match entry.and_then(|entry| Ok((name_of(&entry)?, entry))) {
-                    Err(error) if shows_absence(&error) => continue,
-                    found => found?,
-                };
+            for name in names_in(&folder.join(&inner), step)? {
                 // `**` follows no link, since one may lead in a circle.
-                let is_searched = name.as_bytes().ends_with(b"/") && (!is_deep || entry.file_type()?.is_dir());
+                let is_link = || within(&folder.join(&inner), &name).read_link().is_ok();
+                let is_searched = name.as_bytes().ends_with(b"/") && !(is_deep && is_link());
                 if rest.is_empty() {
                     names.push(inner.join(name).into());
                 } else if is_searched && !self.is_launchs_own_at(&real.join(&inner).join(&name)) {
@@ -147,17 +134,19 @@ impl Check {
     }
 
     /// Sorted, and without the launch's own and its outputs. `None` if none is held, as in a folder that is everybody's.
-    fn names_at(&self, state: &State, path: &Path) -> Result<Option<Names>, Error> {
+    fn names_at(&self, state: &State, path: &Path, seen: Option<&[OsString]>) -> Result<Option<Names>, Error> {
         if let Some(link) = link_of(path) {
             return self.text_of_link(state, link);
         }
         let (folder, pattern) = split(path);
         let (given, reach) = (as_given(&folder), self.folder.counted(|| self.reach_of_note(state, &folder)));
         let list = || {
-            let (real, is_sticky) = (real_path(&reach)?, reach.metadata()?.mode() & libc::S_ISVTX != 0);
+            let (real, is_sticky) = (real_path(&reach)?, Facts::at(&reach)?.mode & libc::S_ISVTX != 0);
             let is_shared = is_sticky || (pattern == [PASSED_THROUGH] && self.working_folder.starts_with(&real));
             let is_free = (is_shared || real.parent().is_none()) && (pattern == ["*"] || pattern == [PASSED_THROUGH]);
-            (!is_free).then(|| self.search(&reach, &real, &pattern).map(|names| (real, names))).transpose()
+            let seen = seen.filter(|_| pattern.len() == 1).map(|names| Ok(names.to_vec()));
+            let names = (!is_free).then(|| seen.unwrap_or_else(|| self.search(&reach, &real, &pattern)));
+            Ok(names.transpose()?.map(|names| (real, names)))
         };
         let listed = self.look(&given, || match patiently(list) {
             Err(error) if shows_absence(&error) => Ok(Some(Default::default())),
@@ -179,14 +168,4 @@ impl Check {
         let has_work = || names.len() < count || names.iter().any(|((_, real), _)| is_jobs(*real));
         Ok((pattern != [PASSED_THROUGH] || !has_work()).then_some(names))
     }
-}
-
-#[test]
-fn a_pattern_goes_by_its_start_and_its_end() {
-    let matches = |pattern: &str, names: &str| {
-        Vec::from_iter(names.split(' ').map(|name| may_match(pattern.as_ref(), name.as_ref())))
-    };
-    assert_eq!(matches("a[0-9]*.dat", "a1.dat b1.dat a1.out"), [true, false, false]);
-    assert_eq!(matches("deck", "deck deck.png"), [true, false]);
-    assert_eq!(matches("*", "deck .deck.swp __pycache__"), [true, false, false]);
 }

@@ -11,6 +11,7 @@ use super::own::Bond;
 use super::ranks::Rank;
 use super::{Check, State};
 use crate::Error;
+use crate::identity::facts::{is_file, is_folder};
 use crate::identity::notes::{Fact, Mark, Note, mark};
 use crate::identity::opens::Named;
 use crate::system::container;
@@ -128,7 +129,9 @@ impl Check {
                         differences.extend(self.compare_size(state, path, (bytes, real), counts)?);
                     }
                 }
-                Fact::Names { ref marks, .. } if !is_end => differences.extend(self.compare_names(state, path, marks)?),
+                Fact::Names { ref marks, .. } if !is_end => {
+                    differences.extend(self.compare_names(state, path, marks, None)?)
+                }
                 _ => {}
             }
         }
@@ -160,11 +163,11 @@ impl Check {
 
     /// A project may be staged in another folder at each launch, so the names that go with their folder do not count.
     pub(super) fn has_folder(&self, state: &State, path: &Path) -> bool {
-        self.folder.counted(|| self.reach_of_note(state, path.parent().unwrap_or(path)).is_dir())
+        self.folder.counted(|| is_folder(&self.reach_of_note(state, path.parent().unwrap_or(path))))
     }
 
     pub(super) fn size_of(&self, state: &State, path: &Path) -> Result<Option<u64>, Error> {
         let reach = self.folder.counted(|| self.reach_of_note(state, path));
-        Ok(self.stamp_of(&reach)?.filter(|_| self.folder.counted(|| reach.is_file())).map(|stamp| stamp.bytes))
+        Ok(self.stamp_of(&reach)?.filter(|_| self.folder.counted(|| is_file(&reach))).map(|stamp| stamp.bytes))
     }
 }

@@ -12,6 +12,7 @@ mod own;
 mod ranks;
 mod reads;
 mod roots;
+mod starts;
 mod unloaded;
 mod watch;
 mod writers;
@@ -38,7 +39,7 @@ use super::events::FolderEvents;
 use super::former::Listed;
 use super::hashing::{Digests, patiently, stamp_of, unix_time};
 use super::inputs::{HASH_SEED, Inputs, Role};
-use super::notes::{Handed, Mark, Note, Write};
+use super::notes::{Handed, Mark, Note, Start, Write};
 use super::opens::Named;
 use super::place::{Place, SearchPath};
 use super::refusals::Refusals;
@@ -171,6 +172,9 @@ struct State {
     /// What the commit says that each rank was handed, and what an earlier release's adds to that.
     committed_decks: HashMap<u32, Handed>,
     former_decks: HashMap<u32, Listed>,
+    committed_starts: HashMap<u32, Start>,
+    /// Those that the user is yet to be given.
+    notices: Vec<String>,
     /// What this host's ranks have written in this attempt, each with whether a wrapper was the last to do so.
     made: HashMap<Mark, bool>,
     /// The same for the links that they have made.
@@ -193,6 +197,8 @@ struct State {
     /// The files to look at once all ranks have ended, and how many have.
     left_paths: BTreeSet<PathBuf>,
     ended_ranks: usize,
+    /// The files of its own that the job has removed. Until then it may make one again, and its agent die unaware.
+    removed: HashSet<Mark>,
     formerly_made: HashSet<u32>,
     notes: HashMap<PathBuf, (Note, Bond)>,
     committed_notes: HashMap<PathBuf, Note>,
@@ -334,8 +340,13 @@ impl Check {
         self.check_stdin()
     }
 
-    /// Names a change that has been accepted, once.
-    pub fn take_notice(&self) -> Option<String> {
+    /// Each is given once.
+    pub fn take_notices(&self) -> Vec<String> {
+        let accepted = self.name_accepted_change();
+        accepted.into_iter().chain(std::mem::take(&mut self.state().notices)).collect()
+    }
+
+    fn name_accepted_change(&self) -> Option<String> {
         let mut state = Some(self.state()).filter(|state| !state.replaced.is_empty() && !state.has_told_of_change)?;
         let stdin = state.inherited_stdin.zip(*lock(&self.committed_stdin)).filter(|(old, now)| old != now);
         let notice = state.items.iter().find_map(|item| {

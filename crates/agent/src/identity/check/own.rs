@@ -169,7 +169,7 @@ impl Check {
                     }
                 }
                 Fact::Size { bytes, .. } if state.accepted.is_some() => *bytes = self.size_of(state, &path)?,
-                Fact::Names { .. } if state.accepted.is_some() => match self.names_fact(state, &path)? {
+                Fact::Names { .. } if state.accepted.is_some() => match self.names_fact(state, &path, None)? {
                     Some(now) => fact = now,
                     None => continue,
                 },

@@ -13,7 +13,7 @@ use hashferry_control::{Stamp, path_from};
 use super::changes::{Try, mark_of_name};
 use super::reads::Names;
 use super::{Check, State};
-use crate::identity::notes::{Handed, mark};
+use crate::identity::notes::{Handed, Start, mark};
 use crate::identity::opens::{self, Log, Named, Record, What};
 use crate::identity::place::SearchPath;
 use crate::identity::{Name, lock};
@@ -41,6 +41,7 @@ pub struct Rank {
     pub programs: Vec<(PathBuf, Stamp)>,
     pub names: Names,
     pub handed: Handed,
+    pub start: Start,
     /// The files of wrappers at which it has looked before it joined.
     pub sized: Vec<PathBuf>,
     /// Whether a look at its start has found something else than the commit's, by no work of the job's.
@@ -95,6 +96,7 @@ impl Check {
         for (Record { program, what, .. }, _) in log.iter().flat_map(Log::records) {
             match what {
                 What::Searches(folder) => search_path.folders.push(self.shorten(folder.as_ref()).to_owned()),
+                What::Command(words) => rank.start.words = words,
                 What::Suffix(suffix) => search_path.suffixes.push(suffix),
                 What::Joins => {
                     (rank.solver, rank.search_path) = (program, mem::take(&mut search_path));
@@ -148,6 +150,7 @@ impl Check {
         let knows_all_writes = !self.is_preview || self.config.machines() == 1;
         state.surprise.take().filter(|_| knows_all_writes).map_or(Ok(()), Err)?;
         self.check_unloaded_code(state)?;
+        self.with_ranks(state, |state, ranks| ranks.values_mut().try_for_each(|rank| self.check_start(state, rank)))?;
         if knows_all_writes {
             self.check_looks(state, false)?;
         }
@@ -223,9 +226,9 @@ impl Check {
             What::Read(seen) => self.note_read(state, rank, program, seen)?,
             What::Looked { file, bytes, is_again } => self.note_look(state, rank, program, &file, bytes, is_again),
             // A wrapper lists it again at each start, and what it makes of that is checked.
-            What::Listed(file) if !rank.is_wrapper(program) => {
+            What::Listed(file, names) if !rank.is_wrapper(program) => {
                 let pattern = self.path_of_note(state, &file);
-                self.note_listing(state, rank.doer(program), &pattern)?;
+                self.note_listing(state, rank.doer(program), &pattern, Some(&names))?;
             }
             What::ReadLink(file) if !rank.is_wrapper(program) => self.note_link(state, rank, program, &file)?,
             What::Missed(kind, name) if program == rank.solver => rank.names.miss(kind, name),

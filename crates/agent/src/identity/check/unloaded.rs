@@ -10,7 +10,7 @@ use super::{Check, State};
 use crate::identity::opens::{is_installed, is_of_python_or_hashferry, library_name};
 use crate::identity::place::Place;
 use crate::identity::stored::Item;
-use crate::identity::{ABSENT, Digest, Entry, GONE, Name, imports};
+use crate::identity::{ABSENT, Digest, Entry, GONE, Name, facts, imports};
 use crate::{Error, ErrorKind};
 
 impl Check {
@@ -71,7 +71,7 @@ impl Check {
         let stem = PathBuf::from(module.replace('.', "/"));
         let ends = [stem.join("__init__.py"), stem.with_extension("py")];
         for (search_path, pid) in &state.search_paths {
-            let has = |path: PathBuf| self.folder.counted(|| self.reach(Some(*pid), &path).is_file());
+            let has = |path: PathBuf| self.folder.counted(|| facts::is_file(&self.reach(Some(*pid), &path)));
             let mut paths = search_path.folders.iter().flat_map(|folder| ends.iter().map(|end| folder.join(end)));
             if let Some(path) = paths.find(|path| has(path.clone()))
                 && !is_of_python_or_hashferry(&path, has)
@@ -163,7 +163,7 @@ impl Check {
             if path.extension().is_none_or(|end| end != "py") || is_installed(path) {
                 continue;
             }
-            let source = self.look(path, || std::fs::read(self.reach(pid.filter(|_| is_in_container), path)))?;
+            let source = self.look(path, || facts::read(&self.reach(pid.filter(|_| is_in_container), path)))?;
             let package = searched.as_ref().and_then(|end| Path::new(end).parent()).unwrap_or("".as_ref());
             for end in imports::named_in(&String::from_utf8_lossy(&source), package) {
                 let sought = Place { path: end.clone().into(), is_in_container, searched: Some(end.clone().into()) };

@@ -1,6 +1,5 @@
 //! Seeing that all that is listed stays as it is while the ranks run.
 
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -9,6 +8,7 @@ use hashferry_control::Stamp;
 use super::changes::mark_of_touch;
 use super::reads::Reading;
 use super::{Check, State};
+use crate::identity::facts::Facts;
 use crate::identity::hashing::{digest_while, is_unsettled, patiently, shows_absence, tick_of};
 use crate::identity::inputs::{Input, Role};
 use crate::identity::notes::mark;
@@ -130,7 +130,7 @@ impl Check {
     }
 
     fn links_of(&self, path: &Path) -> u64 {
-        self.folder.counted(|| path.metadata()).map_or(1, |file| file.nlink())
+        self.folder.counted(|| Facts::at(path)).map_or(1, |file| file.links)
     }
 
     fn check_file(&self, name: &Path, file: &mut Watched) -> Result<(), Error> {
@@ -141,12 +141,12 @@ impl Check {
         if file.is_named && self.stamp_of(&path)?.is_none() {
             return file.stamp.map_or(Ok(()), |_| Err(edited()));
         }
-        let now = self.folder.counted(|| patiently(|| path.metadata()));
+        let now = self.folder.counted(|| patiently(|| Facts::at(&path)));
         if file.container.is_some_and(|pid| Path::new(&format!("/proc/{pid}/root")).read_link().is_err()) {
             return Ok(());
         }
         let (links, stamp) = match now {
-            Ok(now) => (now.nlink(), Stamp::from(now)),
+            Ok(now) => (now.links, now.stamp),
             // A wrapper may tidy up after its solver.
             Err(error) if shows_absence(&error) && self.state().has_ended => return Ok(()),
             Err(error) if shows_absence(&error) && error.kind() != std::io::ErrorKind::PermissionDenied => {

@@ -4,10 +4,8 @@
 //! thread may be killed first. So the call is also logged ahead, with what a look at its name finds then.
 
 use std::ffi::{OsString, c_int};
-use std::fs::{self, Metadata};
-use std::io;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::{fs, io};
 
 use libc::{O_ACCMODE, O_CREAT, O_EXCL, O_RDONLY, O_RDWR, O_TRUNC};
 
@@ -16,6 +14,7 @@ use super::log::{Change, Use, What};
 use super::recorder::{Caller, Unanswered, digest_of};
 use super::target::Target;
 use super::whose::{is_bytecode, is_code, is_draft};
+use crate::identity::facts::Facts;
 
 /// What a call will have done if it succeeds.
 pub struct Plan {
@@ -97,7 +96,7 @@ impl Caller<'_> {
     fn update(&self, file: &Target) -> io::Result<()> {
         let real = file.real_path()?;
         match file.file()? {
-            Some(old) if old.len() > 0 => return self.read(file, Use::Update),
+            Some(old) if old.stamp.bytes > 0 => return self.read(file, Use::Update),
             Some(old) if old.is_file() && self.counts_looks_at(&file.path) && self.owners().may_be_users(&real) => {
                 self.log(What::Blank(file.placed(real)));
             }
@@ -129,12 +128,12 @@ impl Caller<'_> {
         }
         // A log may be opened in every step, and is the job's own from the second on.
         let is_hashed = self.is_new(("keep", &real), ()).is_some() || is_code(&real);
-        let digest = if is_hashed { digest_of(&file.reach(), old.len()).ok().flatten() } else { None };
-        Ok(Some(Plan { changes: vec![Change::Kept(real.into(), old.len(), digest)], is_logged: false }))
+        let digest = if is_hashed { digest_of(&file.reach(), old.stamp.bytes).ok().flatten() } else { None };
+        Ok(Some(Plan { changes: vec![Change::Kept(real.into(), old.stamp.bytes, digest)], is_logged: false }))
     }
 
     fn plan_touch(&self, file: &Target) -> io::Result<Option<Plan>> {
-        let (old, real) = (file.file()?.filter(Metadata::is_file), file.real_path()?);
+        let (old, real) = (file.file()?.filter(Facts::is_file), file.real_path()?);
         let counts = old.is_some() && self.counts_writes_to(&real);
         Ok(counts.then(|| self.announce(real.clone().into(), old, vec![Change::Touched(real.into())], true)))
     }
@@ -143,7 +142,7 @@ impl Caller<'_> {
     fn plan_naming(
         &self,
         name: &Target,
-        may_succeed: impl FnOnce(Option<&Metadata>) -> bool,
+        may_succeed: impl FnOnce(Option<&Facts>) -> bool,
         changes: impl FnOnce(OsString) -> io::Result<Vec<Change>>,
     ) -> io::Result<Option<Plan>> {
         let real = name.real_name()?;
@@ -155,9 +154,14 @@ impl Caller<'_> {
         Ok(Some(self.announce(real.into(), old, changes, is_ahead)))
     }
 
-    fn announce(&self, name: OsString, old: Option<Metadata>, changes: Vec<Change>, is_logged: bool) -> Plan {
+    fn announce(&self, name: OsString, old: Option<Facts>, changes: Vec<Change>, is_logged: bool) -> Plan {
         if is_logged {
-            self.log(What::Tries { thread: self.thread, name, old: old.map(Into::into), changes: changes.clone() });
+            self.log(What::Tries {
+                thread: self.thread,
+                name,
+                old: old.map(|old| old.stamp),
+                changes: changes.clone(),
+            });
         }
         Plan { changes, is_logged }
     }
@@ -169,7 +173,7 @@ impl Caller<'_> {
     /// Those of one file, or of all in a folder.
     fn moves(&self, from: &Target, to: OsString) -> io::Result<Vec<Change>> {
         let (reach, old) = (from.reach_name(), from.real_name()?);
-        let kind = reach.symlink_metadata()?.file_type();
+        let kind = Facts::of_name(&reach)?.kind();
         let ends = match kind {
             _ if kind.is_symlink() => Vec::new(),
             _ if kind.is_dir() => files_in(&reach),
@@ -188,7 +192,7 @@ impl Caller<'_> {
 }
 
 fn hard_link(from: &Target, to: OsString) -> io::Result<Vec<Change>> {
-    let is_own = from.file()?.is_some_and(|file| file.nlink() == 0) || is_draft(&from.path);
+    let is_own = from.file()?.is_some_and(|file| file.links == 0) || is_draft(&from.path);
     Ok(vec![if is_own { Change::Wrote(to) } else { Change::HardLinked(from.named(from.real_path()?), to) }])
 }
 

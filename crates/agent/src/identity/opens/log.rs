@@ -15,6 +15,7 @@ use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 
 use crate::identity::Digest;
+use crate::identity::notes::Mark;
 use crate::system::ptrace::tracer_of;
 
 /// It has the release's protocol in its name, since a wrapper may be of another release than the agent.
@@ -53,8 +54,10 @@ pub enum What {
     },
     /// It has opened an empty file to read and to write.
     Blank(Named),
-    /// Its path is a folder's, and ends in a pattern.
-    Listed(Named),
+    /// Its path is a folder's, and ends in a pattern, which these names fit.
+    Listed(Named, Vec<OsString>),
+    /// The marks of the arguments that `hashferry watch` was given for its program.
+    Command(Vec<Mark>),
     /// A thread is about to make these changes, which will show in what is at this name.
     Tries {
         thread: u32,

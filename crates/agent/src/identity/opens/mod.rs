@@ -28,6 +28,7 @@ pub use self::log::{Change, Log, Named, Record, Seen, Use, What, now};
 pub use self::recorder::HASHED_BYTES;
 use self::recorder::Recorder;
 pub use self::whose::{DRAFTS_END, is_code, is_installed, is_of_python_or_hashferry, library_name};
+use super::notes::mark;
 pub use crate::system::ptrace::TRACER_ROLE;
 use crate::system::{self, OWN_PROGRAM, ptrace};
 
@@ -49,7 +50,7 @@ pub fn watch(command: &[OsString]) -> u8 {
     let say = |line: String| drop(write_whole(io::stderr(), format!("hashferry: {line}\n").as_bytes()));
     let is_first = std::env::var_os(env::RANK).is_none_or(|rank| rank == "0");
     if !are_inputs_named()
-        && let Err(error) = start_tracer()
+        && let Err(error) = start_tracer(&command[1..])
         && is_first
     {
         say(format!("the files that {} opens cannot be watched: {error}", command[0].display()));
@@ -59,14 +60,15 @@ pub fn watch(command: &[OsString]) -> u8 {
     CANNOT_START
 }
 
-fn start_tracer() -> io::Result<()> {
+fn start_tracer(arguments: &[OsString]) -> io::Result<()> {
     let (socket, far) = UnixStream::pair()?;
     let mut tracer = Command::new(OWN_PROGRAM);
     tracer.arg0("hashferry").arg(TRACER_ROLE).env_clear();
     ptrace::start_apart(tracer.stdin(OwnedFd::from(far)).stdout(Stdio::null()).stderr(Stdio::null()))?;
     drop(tracer);
     ptrace::admit_tracer(wire::receive(&socket)?);
-    write_whole(&socket, &wire::encode(&(std::process::id(), whose::folders_of_launchers())))?;
+    let words = Vec::from_iter(arguments.iter().filter(|word| !word.is_empty()).map(mark));
+    write_whole(&socket, &wire::encode(&(std::process::id(), whose::folders_of_launchers(), words)))?;
     wire::receive::<Result<(), i32>>(&socket)?.map_err(io::Error::from_raw_os_error)?;
     ptrace::set_traps(calls::traps())
 }
@@ -80,10 +82,11 @@ pub fn serve_tracer() -> u8 {
         // A thread that waits for a dead worker would never go on.
         std::panic::set_hook(Box::new(|_| std::process::exit(1)));
         // It comes first, so that it has the number under which an agent seeks it.
-        let log = log::Writer::new()?;
+        let mut log = log::Writer::new()?;
         let socket = UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
         write_whole(&socket, &wire::encode(&std::process::id()))?;
-        let (pid, launchers_folders) = wire::receive(&socket)?;
+        let (pid, launchers_folders, words) = wire::receive(&socket)?;
+        log.add(0, What::Command(words))?;
         let follower = Follower::new(pid, Recorder::new(log, whose::Owners::new(launchers_folders)));
         let follower = follower.and_then(|follower| ptrace::seize(pid).map(|()| follower));
         let seized = follower.as_ref().map(drop).map_err(|error| error.raw_os_error().unwrap_or(libc::EPERM));

@@ -1,8 +1,8 @@
 //! What a rank's Python tells its tracer, and what its calls show of its modules.
 
 use std::collections::{HashMap, HashSet};
+use std::io;
 use std::path::{Path, PathBuf};
-use std::{fs, io};
 
 use hashferry_control::Hint;
 use hashferry_protocol::CodeKind;
@@ -11,6 +11,7 @@ use super::log::{Change, Use, What};
 use super::recorder::Caller;
 use super::target::Target;
 use super::whose::sources_of;
+use crate::identity::facts::{self, Facts};
 use crate::identity::hashing::patiently;
 
 /// `python/startup` takes a text's remainder by this prime.
@@ -77,6 +78,7 @@ impl Caller<'_> {
                 // An earlier job's agent may have freed what this one needs.
                 self.knowledge().known.clear();
                 self.knowledge().solvers.insert(self.program);
+                self.is_server().then(|| self.note_server());
                 self.log(What::Joins);
             }
             Hint::Searches(folder) => self.log(What::Searches(folder.into())),
@@ -119,9 +121,9 @@ impl Caller<'_> {
         let is_python = self.knowledge().pythons.programs.contains(&self.program);
         if is_python
             && self.may_be_script(&target.path)
-            && let Some(file) = target.file().ok().flatten().filter(fs::Metadata::is_file)
+            && let Some(file) = target.file().ok().flatten().filter(Facts::is_file)
         {
-            self.knowledge().pythons.passed.insert(target.path.clone(), (target.clone(), file.len()));
+            self.knowledge().pythons.passed.insert(target.path.clone(), (target.clone(), file.stamp.bytes));
         }
         Ok(())
     }
@@ -133,7 +135,7 @@ impl Caller<'_> {
         let fits = |(_, size): &&(Target, u64)| bytes > 0 && (bytes..=2 * bytes).contains(size);
         let fitting = Vec::from_iter(self.knowledge().pythons.passed.values().filter(fits).cloned());
         for script in fitting.iter().flat_map(|(old, _)| old.anew(self.thread)) {
-            let text = patiently(|| fs::read(script.reach()));
+            let text = patiently(|| facts::read(&script.reach()));
             let is_it = text.map(|text| text.iter().fold(0, add) == remainder);
             self.with(&script, is_it.and_then(|is_it| if is_it { self.run_script(&script) } else { Ok(()) }));
         }

@@ -5,22 +5,23 @@ use std::ffi::{OsStr, c_int};
 use std::fs::{self, File};
 use std::hash::{BuildHasher, Hash};
 use std::io::{self, Read};
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, MutexGuard};
 
-use hashferry_control::{Hint, Stamp};
+use hashferry_control::Hint;
 use hashferry_protocol::CodeKind;
 
 use super::calls::{Call, Form, only_reads};
 use super::changes::Plan;
 use super::log::{Seen, Use, What, Writer};
 use super::python::Pythons;
-use super::target::Target;
+use super::target::{Target, is_outside_too};
 use super::whose::{Owners, is_installers, is_of_python_or_hashferry, library_name, sources_of};
+use crate::identity::facts::Facts;
 use crate::identity::hashing::{is_unsettled, patiently, shorten, shows_absence};
+use crate::identity::names::names_in;
 use crate::identity::{Digest, lock};
-use crate::system::container::own_link;
+use crate::system::container::{is_contained, own_link};
 
 /// A larger file is not hashed here, since each rank of a host would do that.
 pub const HASHED_BYTES: u64 = 4 << 20;
@@ -47,8 +48,8 @@ pub(super) struct Knowledge {
     folders: HashMap<PathBuf, (PathBuf, bool)>,
     /// The programs of the agents that ranks start inside MPI.
     pub agents: HashSet<u32>,
-    /// A look on behalf of a file server could wait for that very server. What it serves is seen in its clients' calls.
-    pub servers: HashSet<u32>,
+    /// The programs that serve files, each with whether it is in a container.
+    pub servers: HashMap<u32, bool>,
     pub solvers: HashSet<u32>,
 }
 
@@ -90,8 +91,9 @@ impl Recorder {
         lock(&self.knowledge).agents.contains(&program)
     }
 
+    /// A look on behalf of a file server could wait for that very server, unless only its container has the mount.
     pub fn is_followed(&self, program: u32) -> bool {
-        !self.is_agent(program) && !lock(&self.knowledge).servers.contains(&program)
+        !self.is_agent(program) && lock(&self.knowledge).servers.get(&program) != Some(&false)
     }
 }
 
@@ -154,7 +156,9 @@ impl Caller<'_> {
                 Some(folder) if flags & libc::O_DIRECTORY != 0 => self.note_folder(folder),
                 None if flags & libc::O_DIRECTORY != 0 && is_absent => self.list_unless_told(&target),
                 _ if flags & libc::O_PATH != 0 => self.look(&target, is_absent),
-                _ if only_reads(flags) && sources_of(&target.path).is_some() => self.import(&target),
+                _ if only_reads(flags) && !self.is_server() && sources_of(&target.path).is_some() => {
+                    self.import(&target)
+                }
                 Some(file) if only_reads(flags) => self.read(file, Use::Read),
                 Some(file) => return self.finish_opening(file, flags, plan),
                 None if is_absent => self.look(&target, true),
@@ -180,7 +184,7 @@ impl Caller<'_> {
         let number = error.raw_os_error().unwrap_or(libc::EIO);
         // Python's cache stands for its source.
         let sources = sources_of(&target.path).unwrap_or_else(|| vec![target.path.clone()]);
-        // A mount that the rank has made may be closed to all outside its container. Its image is an input.
+        // A mount that the rank has made may be closed to all outside its container. What its server opens is an input.
         let is_denied = target.is_open() && error.kind() == io::ErrorKind::PermissionDenied;
         let is_barred = is_denied && self.knowledge().servers.is_empty();
         let is_gone = (shows_absence(&error) && !is_barred) || number == libc::ESRCH;
@@ -191,10 +195,16 @@ impl Caller<'_> {
 
     /// A solver that serves files itself cannot be watched.
     pub(super) fn note_server(&self) {
-        self.knowledge().servers.insert(self.program);
+        let is_contained = is_contained(self.thread);
+        self.knowledge().servers.insert(self.program, is_contained);
         if self.knowledge().solvers.contains(&self.program) {
             self.log(What::Failed(None, libc::EDEADLK));
         }
+    }
+
+    /// Only the files that it opens or changes count, since any other look might lead through its mount.
+    pub(super) fn is_server(&self) -> bool {
+        self.knowledge().servers.contains_key(&self.program)
     }
 
     /// Only the kernel's answer shows an absence. A call such as `access` does not give the size.
@@ -205,7 +215,7 @@ impl Caller<'_> {
         }
         let bytes = match if is_absent { None } else { target.file()? } {
             Some(file) if !file.is_file() => return Ok(()),
-            file => file.map(|file| file.len()),
+            file => file.map(|file| file.stamp.bytes),
         };
         let first = self.is_new((self.program, "look", &target.path), bytes);
         let is_again = first.is_none();
@@ -219,7 +229,7 @@ impl Caller<'_> {
     }
 
     pub(super) fn counts_looks_at(&self, path: &Path) -> bool {
-        !is_installers(path) && !self.owners().is_tools_data(path) && self.is_users(path)
+        !self.is_server() && !is_installers(path) && !self.owners().is_tools_data(path) && self.is_users(path)
     }
 
     fn note_folder(&self, folder: &Target) -> io::Result<()> {
@@ -250,14 +260,14 @@ impl Caller<'_> {
         if !self.counts_looks_at(&folder.path.join("*")) {
             return Ok(());
         }
-        let (stamp, path) = (folder.file()?.map(Stamp::from), folder.path.join(pattern));
+        let (stamp, path) = (folder.file()?.map(|folder| folder.stamp), folder.path.join(pattern));
         let real = folder.real_path().unwrap_or_else(|_| folder.path.clone()).join(pattern);
         if self.owners().may_be_users(&real)
             && let Some(_news) = self.is_new((self.program, "list", &path), stamp)
         {
             let mut listing = folder.placed(real);
             listing.path = path.into();
-            self.log(What::Listed(listing));
+            self.log(What::Listed(listing, patiently(|| names_in(&folder.reach(), pattern))?));
         }
         Ok(())
     }
@@ -304,13 +314,14 @@ impl Caller<'_> {
     }
 
     pub(super) fn see(&self, target: &Target, mut real: PathBuf, how: Use, module: Option<String>) -> io::Result<()> {
-        if !patiently(|| target.reach().metadata())?.is_file() {
+        let cached = patiently(|| Facts::at(&target.reach()))?;
+        // A server's paths may start from a root that is gone.
+        if !cached.is_file() || (self.is_server() && !is_outside_too(&real, cached)) {
             return Ok(());
         }
         // NFS may answer a plain `stat` from its cache.
         let file = patiently(|| File::open(target.reach()))?;
-        let metadata = patiently(|| file.metadata())?;
-        let (links, stamp) = (metadata.nlink(), Stamp::from(metadata));
+        let Facts { links, stamp, .. } = patiently(|| Facts::of(&file))?;
         let is_unsettled = is_unsettled(stamp);
         // The thread reads it all the same if it has lost its name since the open.
         let lost_name = real.to_str().and_then(|real| real.strip_suffix(" (deleted)")).map(PathBuf::from);
@@ -342,8 +353,10 @@ impl Caller<'_> {
     fn has(&self, sign: PathBuf) -> bool {
         let key = self.knowledge().known.hasher().hash_one(("sign", &sign));
         let known = self.knowledge().known.get(&key).copied();
+        let known = known.or(self.is_server().then_some(0));
         1 == known.unwrap_or_else(|| {
-            let is_there = Target::new(self.thread, libc::AT_FDCWD, &sign).is_ok_and(|sign| sign.reach().exists());
+            let is_there =
+                Target::new(self.thread, libc::AT_FDCWD, &sign).is_ok_and(|sign| Facts::at(&sign.reach()).is_ok());
             *self.knowledge().known.entry(key).or_insert(is_there.into())
         })
     }

@@ -1,12 +1,11 @@
 //! A path in a thread's call, and how the tracer gets to the same file.
 
 use std::ffi::c_int;
-use std::fs::Metadata;
 use std::io;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Component, Path, PathBuf};
 
 use super::log::Named;
+use crate::identity::facts::Facts;
 use crate::identity::hashing::{patiently, shows_absence};
 use crate::system::container::{self, real_path};
 
@@ -81,13 +80,13 @@ impl Target {
     }
 
     /// `None` if there is none. A look that fails, as on a sick file server, does not show that.
-    pub fn file(&self) -> io::Result<Option<Metadata>> {
-        if_there(|| self.reach().metadata())
+    pub fn file(&self) -> io::Result<Option<Facts>> {
+        if_there(|| Facts::at(&self.reach()))
     }
 
     /// The same, with a link in place of what it leads to.
-    pub fn name(&self) -> io::Result<Option<Metadata>> {
-        if_there(|| self.reach_name().symlink_metadata())
+    pub fn name(&self) -> io::Result<Option<Facts>> {
+        if_there(|| Facts::of_name(&self.reach_name()))
     }
 
     /// Whether the thread holds it, so that it must be there.
@@ -97,15 +96,27 @@ impl Target {
 
     /// With no link on the way.
     pub fn real_path(&self) -> io::Result<PathBuf> {
-        if self.is_open() { self.start.read_link() } else { patiently(|| real_path(&self.reach())) }
+        match self.is_open() {
+            true => self.start.read_link(),
+            false => patiently(|| real_path(&self.reach())).map(|real| self.as_inside(real)),
+        }
     }
 
     /// The same for a name that may be a link, or not be there.
     pub fn real_name(&self) -> io::Result<PathBuf> {
         let reach = self.reach_name();
         match reach.parent().zip(self.rest.file_name()) {
-            Some((folder, name)) => Ok(patiently(|| real_path(folder))?.join(name)),
+            Some((folder, name)) => Ok(self.as_inside(patiently(|| real_path(folder))?.join(name))),
             None => self.real_path(),
+        }
+    }
+
+    /// The way into a closed container goes round it, so the real path that it gives is the host's.
+    fn as_inside(&self, real: PathBuf) -> PathBuf {
+        if self.rest.is_absolute() && real != self.path && container::is_closed(self.thread) {
+            self.path.clone()
+        } else {
+            real
         }
     }
 
@@ -115,14 +126,18 @@ impl Target {
 
     /// Also tells whether the path, as far as it exists, leads to something else outside the thread's container.
     pub fn placed(&self, real: PathBuf) -> Named {
-        let identity = |path: &Path| path.metadata().ok().map(|file| (file.dev(), file.ino()));
         let differs = |path: &Path| {
-            let inside = identity(&container::follow(self.thread, &self.start, path))?;
-            Some(identity(path) != Some(inside))
+            let inside = Facts::at(&container::follow(self.thread, &self.start, path)).ok()?;
+            Some(!is_outside_too(path, inside))
         };
         let is_inside = container::is_contained(self.thread) && self.path.ancestors().find_map(differs) == Some(true);
         Named { is_inside, ..self.named(real) }
     }
+}
+
+/// Whether the path leads the tracer itself to that file.
+pub fn is_outside_too(path: &Path, file: Facts) -> bool {
+    Facts::at(path).is_ok_and(|outside| outside.stamp.has_inode_of(&file.stamp))
 }
 
 /// The link to a process's root, working folder or descriptor with which a path begins, and the rest as an absolute path.
@@ -150,7 +165,7 @@ fn link_in_proc(process: &Path, given: &Path) -> Option<(PathBuf, PathBuf)> {
     Some((owner.join(PathBuf::from_iter(link)), Path::new("/").join(PathBuf::from_iter(rest))))
 }
 
-fn if_there(look: impl FnMut() -> io::Result<Metadata>) -> io::Result<Option<Metadata>> {
+fn if_there(look: impl FnMut() -> io::Result<Facts>) -> io::Result<Option<Facts>> {
     match patiently(look) {
         Err(error) if shows_absence(&error) => Ok(None),
         file => file.map(Some),
