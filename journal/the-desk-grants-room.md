@@ -23,3 +23,6 @@ That costs it one evaluation. A client whose long reply is still arriving says s
 A desk that closes hangs up on clients whose granted requests are still on their way, or those would take room beside the next desk's.
 
 **A wrong guess.** The leader first named the run in a directive of its own, as soon as that changed. That sent more directives in every job, for hosts that can wait a beat. It now goes with the next beat.
+
+**What a grant costs.** For points of 5,000 parameters on one host, a client's median reply took 0.9 to 2.2 ms longer than under `--points`, in three runs of 400 lines. In 0.3.0 it took 1.8 to 3.1 ms longer.
+The machine was heavily loaded, so that shows only that the round trip is lost in the noise on loopback. Points of two parameters need no grant, and took the same by both ways.
