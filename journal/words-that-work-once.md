@@ -15,8 +15,9 @@ The half that was left behind has the very bytes of a half whose partner is lost
 | Ask for a token in every case | It breaks each documented use, and gains nothing where most votes are there: two such groups cannot both go on. |
 | **A token wherever most votes are missing** | Chosen. |
 
-The token is a digest of the run, its last commit, and the names of the folders that are there. It leaves out the epoch, so it outlasts an attempt that is cut short. It has hosts' names and not their numbers, since a scheduler may reorder the list between the refusal and the next launch.
-A token also limits `--accept-loss` to the commit that it was printed for, beside a majority too.
+The token is a digest of the newest record, and of the names of the folders that are there. It has hosts' names and not their numbers, since a scheduler may reorder the list between the refusal and the next launch.
+The first version had the commit in place of the record, so as to outlast an attempt that is cut short. A tester used it twice: the folder that had been vouched for died before the next commit. And a spent token still counted as the bare option.
+Now an option with any other token counts as not given, beside a majority too.
 
 Inside MPI the token comes by a variable. A new setting would have changed the C struct, and the solver's source. It also ends the need to give `accept_loss` there only to vouch for a half.
 

@@ -10,6 +10,6 @@
 
 **Cost.** One more command before the first launch of such a job, and after restoring its backup.
 
-**What is left.** A first list of two or more hosts founds a second run if all of them lose their folders. See `known_issue_all_hosts_of_a_longer_first_list_*`.
+**What is left.** A first list of two or more hosts founds a second run if all of them lose their folders. So does a lone first host whose disk goes back to a snapshot from before the joins: it has the very bytes of a job that has never grown. See `known_issue_all_hosts_of_a_longer_first_list_*` and `known_issue_a_first_host_may_go_back_*`.
 
 **Tests.** `random_first_hosts_that_have_lost_their_folders_start_no_second_run` in the simulation, which `founding_a_job_unasked_is_caught` shows to fail under the old rule. On real processes, `the_first_host_of_a_job_that_began_alone_waits_*`.

@@ -6,7 +6,7 @@
 
 **Cause.** The option vouched for any folders, at any time. So did `--accept-loss`.
 
-**Fix.** Without most of the votes, both count only with the token that the refusal prints. That names the folders which are there, and their last commit. [The options that were weighed](../words-that-work-once.md#too-few-folders).
+**Fix.** Without most of the votes, both count only with the token that the refusal prints. That names the folders which are there, and their newest record. [The options that were weighed](../words-that-work-once.md#too-few-folders).
 
 **Cost.** Such a launch must be refused once before it can go on. A job of two hosts that loses a disk while it runs always stops, since no token can be given ahead.
 

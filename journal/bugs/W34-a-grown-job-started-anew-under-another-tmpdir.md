@@ -6,9 +6,9 @@
 
 **Cause.** The file that bars a new start lay in the stopped job's folder, which the new launch never looked at.
 
-**Fix.** The barrier's key is the job and its working folder, so a hidden file there now leads to it. It names the host and the folder. It lapses if the user removes that folder, but not if the whole `$TMPDIR` has gone, or lies on another host.
+**Fix.** The barrier's key is the job and its working folder, so a hidden file there now leads to it. It names the host and the folder. It lapses if the user removes that folder, which an empty file beside the folder shows. The first version looked for `$TMPDIR` itself, and a tester emptied that.
 Asking every stream for `{"steps": 0}` would have broken the plain use. A file in the home folder would have outlived the projects that it was for.
 
-**Cost.** One small file in the working folder, from a job's first step until it finishes. A working folder that cannot be written to gets none, and is as exposed as before.
+**Cost.** Two small files, from a job's first step until it finishes. A working folder that cannot be written to gets none, and is as exposed as before.
 
 **Test.** `so_it_is_under_another_tmpdir_even_if_the_first_is_gone`.

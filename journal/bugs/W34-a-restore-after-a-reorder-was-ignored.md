@@ -9,6 +9,6 @@
 **Fix.** A leftover was there before the job last ran, and a restored backup came after. So a copy whose ledger has arrived since the original's last write takes the host's number, in either order of hosts.
 One such host catches up, as after any restore. If the job would go back, the launch is refused until the later folders are moved away: they would otherwise bar each later launch.
 
-**Cost.** Two more looks at ledgers on a host that has several folders. `--accept-loss` still takes the newest state that is whole.
+**Cost.** Two more looks at ledgers on a host that has several folders. A bare `--accept-loss` still takes the newest state that is whole.
 
 **Test.** `a_backup_that_lands_beside_the_folders_of_another_order_is_not_passed_over`.

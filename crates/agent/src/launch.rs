@@ -59,6 +59,8 @@ pub struct Launch {
     pub arrangement: Arrangement,
     /// What has become of the list of hosts. [`settle_hosts`](crate::settle_hosts) sets this and the next.
     pub changes: Arc<Changes>,
+    /// Other hosts' launchers write to the same log, as under `mpirun`.
+    pub shares_log: bool,
     /// This host has just been given its place.
     pub is_joiner: bool,
     /// `dir` is one folder that all machines see and that outlives them, so no second copies are made.
@@ -132,6 +134,7 @@ impl Launch {
             placement: Placement::OneMachine,
             arrangement: Arrangement::default(),
             changes: Arc::default(),
+            shares_log: false,
             is_joiner: false,
             shared_storage: false,
             trusts_group: false,

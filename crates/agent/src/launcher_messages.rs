@@ -19,6 +19,8 @@ pub enum ToLauncher {
     WantsRecap {
         origin: u64,
     },
+    /// It waits to hear that the lines before this mark are printed.
+    AwaitsLines(u64),
     /// The job is watched.
     WantsOutlook,
     /// So many of the failures are behind the job.
@@ -43,6 +45,8 @@ pub enum FromLauncher {
     Replied {
         restarts: u32,
     },
+    /// The answer to [`ToLauncher::AwaitsLines`].
+    HasPrinted(u64),
     /// Commit, then stop, on every machine.
     Stop,
     /// Stop now, on this machine.

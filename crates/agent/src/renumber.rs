@@ -172,6 +172,17 @@ fn own_among_leftovers(site: &Site, dir: &Path) -> io::Result<Vec<u16>> {
     Ok(own.into_iter().map(|(machine, _)| machine).collect())
 }
 
+/// Whether the ledger of one folder has been put there since that of the `other` was last written.
+fn has_come_since(dir: &Path, machine: u16, other: u16) -> bool {
+    let [Ok(own), Ok(other)] = [machine, other].map(|it| Folder::path_of(dir, it).join(LEDGER).metadata()) else {
+        return false;
+    };
+    let is_born_since = own.created().ok().zip(other.modified().ok()).is_some_and(|(born, written)| born > written);
+    // A file that was overwritten keeps its birth. Its time of change counts, unless something like `chmod -R` has passed.
+    let [changed, other_changed] = [&own, &other].map(|file| (file.ctime(), file.ctime_nsec()));
+    is_born_since || (changed > other_changed && other_changed == (other.mtime(), other.mtime_nsec()))
+}
+
 /// The folder of this machine's number may be left from a move, or from a launch on this host alone.
 fn exchange_leftover(site: &Site, dir: &Path) -> io::Result<Option<String>> {
     let (own, name) = (Folder::path_of(dir, site.machine), &site.hosts[usize::from(site.machine)]);
@@ -182,13 +193,9 @@ fn exchange_leftover(site: &Site, dir: &Path) -> io::Result<Option<String>> {
     };
     // A backup that has been put here since the job last ran is meant, whichever number it has. If the job would go back
     // to it, the newer folder beside it then ends the launch.
-    let ledger_time = |machine| {
-        let found = Folder::path_of(dir, machine).join(LEDGER).metadata().ok();
-        found.map(|found| (found.ctime(), found.ctime_nsec()))
-    };
     let is_restored = |(machine, backup): (u16, &Ledger), (beside, original): (u16, &Ledger)| {
-        let is_later = ledger_time(machine) > ledger_time(beside);
-        backup.is_copy() && !original.is_copy() && is_later && !site.launch.accept_loss
+        let takes_newest = site.launch.accept_loss && site.launch.token.is_none();
+        backup.is_copy() && !original.is_copy() && !takes_newest && has_come_since(dir, machine, beside)
     };
     let own_folder = (site.machine, &folders.own);
     let newer =

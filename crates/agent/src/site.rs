@@ -3,13 +3,14 @@
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener};
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::sync::{Arc, LazyLock};
 
 use hashferry_control::{PROTOCOL_VERSION, Secret, Welcome, wire};
 use hashferry_protocol::{Config, HostList, Ident, Layout, Means, Roster, Setback, homes};
 use hashferry_router::Setting;
-use hashferry_store::MAX_IO_THREADS;
+use hashferry_store::{Folder, MAX_IO_THREADS};
 use serde::{Deserialize, Serialize};
 
 use crate::bounds::{LEAST_RANK_BYTES_FOR_THREADS, MAX_JOURNAL_IO_THREADS};
@@ -70,6 +71,10 @@ pub struct Site {
     pub takes_requests: bool,
     /// Other hosts may have joined this one in an earlier launch, whatever its folder says.
     pub may_have_grown: bool,
+    /// An attempt of this launch began at round 0, before this agent started.
+    pub has_seen_start: bool,
+    /// See [`Means::disk`]. It is known once the agent has its folder.
+    pub disk: u64,
 }
 
 impl Site {
@@ -101,6 +106,8 @@ impl Site {
             follows_own_commit: false,
             takes_requests: false,
             may_have_grown: false,
+            has_seen_start: false,
+            disk: 0,
         }
     }
 
@@ -159,6 +166,8 @@ impl Site {
                 rack: if let Placement::Hosts(hosts) = &self.launch.placement { hosts.rack } else { None },
                 host: *HOST_NUMBER,
                 dir: number_for(self.dir.as_ref().and_then(|dir| std::path::absolute(dir).ok())),
+                disk: self.disk,
+                shares_log: self.launch.shares_log,
                 is_slow: false,
             },
             anchored_ranks: self.anchored_ranks(),
@@ -167,6 +176,15 @@ impl Site {
             has_clients: self.launch.entrance.is_some(),
             points_file: self.launch.points_file,
         }
+    }
+
+    /// Call it once the machine's folder has been made. The name outlasts launches, and a new number for the folder.
+    pub fn name_disk(&mut self) {
+        let folder = self.dir.as_ref().and_then(|dir| Folder::path_of(dir, self.machine).metadata().ok());
+        let birth = folder.map(|folder| (folder.ino(), folder.created().ok()));
+        let host = rustix::system::uname().nodename().to_bytes().to_vec();
+        let name = if self.launch.shared_storage { wire::encode(&host) } else { wire::encode(&birth) };
+        self.disk = u64::from_le_bytes(*blake3::hash(&name).as_bytes().first_chunk().expect("a hash is longer"));
     }
 
     fn anchored_ranks(&self) -> u32 {
@@ -365,6 +383,7 @@ impl Site {
             accepts_loss,
             may_drop_journal: launch.accept_changes && accepts_loss,
             inherited: None,
+            disk: self.disk,
         }
     }
 }

@@ -48,7 +48,6 @@ pub struct Launcher {
     pub machine: u16,
     /// Unless this is the first host.
     pub other_input: Option<OtherInput>,
-    shares_log: bool,
     json: bool,
 }
 
@@ -79,6 +78,7 @@ impl Launcher {
             take_over: commits.take_over.is_some(),
             token: token(commits)?,
             resize: commits.resize,
+            shares_log: cluster.shares_log(),
             trace: options.trace.clone(),
             entrance: cluster.is_served.then(|| cluster.entrance()).transpose()?,
             ..defaults
@@ -93,7 +93,7 @@ impl Launcher {
         hashferry_agent::prepare_for_limits();
         hashferry_agent::make_room_for_files(&launch);
         let launch = Launch { inquirer: options.metrics.map(crate::metrics::serve).transpose()?, ..launch };
-        Ok(Self { launch, machine, other_input: None, shares_log: cluster.shares_log(), json: options.json })
+        Ok(Self { launch, machine, other_input: None, json: options.json })
     }
 
     /// Takes up the job's present hosts, which means joining them under `--join`. Call it once the launch has its inputs.
@@ -114,8 +114,8 @@ impl Launcher {
         requests: Option<Receiver<Vec<u8>>>,
         mut observe: impl FnMut(&Event) -> Result<()>,
     ) -> Result<Finished> {
-        let place_in_log = if self.shares_log { self.machine } else { 0 };
-        let mut monitor = Monitor::new(place_in_log, self.json || requests.is_some());
+        let shares_log = self.launch.shares_log;
+        let mut monitor = Monitor::new(shares_log.then_some(self.machine), self.json || requests.is_some());
         monitor.shared_outlook = self.launch.outlook.clone();
         let mut loss = None;
         let ended = hashferry_agent::run(self.launch, requests, |event| {
@@ -130,20 +130,20 @@ impl Launcher {
         let mut error = match (ended, loss) {
             (Ok((mut outcome, folder)), None) => {
                 self.other_input.map_or(Ok(()), |input| input.check(outcome.intake))?;
-                let is_printer = !self.shares_log || self.machine == outcome.first_machine;
+                let is_printer = !shares_log || outcome.first_machine.is_none_or(|first| first == self.machine);
                 return Ok(Finished { damage: outcome.damage.take(), outcome: is_printer.then_some(outcome), folder });
             }
             (Ok((_, folder)), Some(loss)) => Error { dir: folder.map(DefaultFolder::keep), ..loss },
             (Err(error), Some(loss)) => Error { dir: error.dir, ..loss },
             // `mpirun` and `srun` may kill all tasks if one fails. They take the job's status from the others.
-            (Err(error), None) if error.kind == ErrorKind::Drained && self.shares_log => {
+            (Err(error), None) if error.kind == ErrorKind::Drained && shares_log => {
                 display::say(error);
                 return Ok(Finished { outcome: None, folder: None, damage: None });
             }
             (Err(error), None) => error,
         };
         // Every host has the same to say. Two say it, since one of them may be the culprit.
-        if place_in_log > 1 && error.kind == ErrorKind::Resumable {
+        if monitor.place_in_log() > 1 && error.kind == ErrorKind::Resumable {
             (error.message, error.dir) = (String::new(), None);
         }
         Err(error)

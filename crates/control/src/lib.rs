@@ -23,6 +23,7 @@ mod step;
 mod streams;
 pub mod trace;
 pub mod wire;
+mod written;
 
 pub use address_space::address_space_bytes;
 pub use adopt::{Adoption, AgentAddress, Settings};
@@ -36,6 +37,7 @@ pub use secret::{Secret, random_bytes};
 pub use shared::{SharedMemory, memory_file};
 pub use step::{Step, Task};
 pub use streams::{Blocking, make_durable, write_whole};
+pub use written::{WrittenFile, is_local};
 
 /// Changes whenever a message or the board does, so that a rank and an agent of different builds refuse each other.
 pub const PROTOCOL_VERSION: u32 = 17;

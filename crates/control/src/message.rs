@@ -111,6 +111,8 @@ pub enum ToAgent {
     CheckCommit,
     /// Rank 0 of a job that starts anew wants the next request of its recap. Answered by `Request`, at once.
     NextOfRecap,
+    /// Before `Done`: files that this rank has written on other hosts, and that this one lacks.
+    LacksFiles(Vec<crate::WrittenFile>),
 }
 
 /// What is known of a job's size.
@@ -263,6 +265,8 @@ pub struct Welcome {
     /// When the job has changed its P and has no commit at the new one yet: the old P, and the state of each old
     /// rank `r` for which `r % size` is this rank. They come beside a provisional `resume` too.
     pub inherited: Option<(u32, Vec<(u32, Resume)>)>,
+    /// Names this machine's own disk, for as long as that is not lost.
+    pub disk: u64,
 }
 
 /// One rank's share of a commit.

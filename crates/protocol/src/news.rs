@@ -20,6 +20,7 @@ pub struct News {
     refused_request: Option<(u64, String)>,
     shortage: Option<Error>,
     reader: u16,
+    speakers: Vec<u16>,
     waiting: Option<(u32, Fault)>,
     progress: Progress,
     pub epoch: Option<Epoch>,
@@ -43,6 +44,10 @@ impl News {
         if directive.epoch != self.epoch {
             (self.epoch, self.has_started, self.committed, self.notices) = (directive.epoch, false, 0, 0);
             self.held_time = Duration::ZERO;
+        }
+        if !directive.speakers.is_empty() && directive.speakers != self.speakers {
+            self.speakers.clone_from(&directive.speakers);
+            tell(Event::Speakers(self.speakers.clone()));
         }
         if let Some(setback) = &directive.setback
             && setback.count > self.restarts

@@ -33,6 +33,10 @@ pub struct Means {
     pub host: u64,
     /// One for the path of its `--dir` there.
     pub dir: u64,
+    /// Names the state folder that it has, for as long as that is not lost. On shared storage, it names the host.
+    pub disk: u64,
+    /// Its launcher writes to one log with others, as under `mpirun`.
+    pub shares_log: bool,
     /// The leader has found it slow, so it runs only the ranks that cannot leave it, unless memory is short.
     pub is_slow: bool,
 }

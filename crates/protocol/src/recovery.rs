@@ -26,7 +26,8 @@ pub enum Ruling {
 }
 
 pub fn rule(config: &Config, reports: &[&Report]) -> Ruling {
-    let are_all_here = reports.len() == config.hosts.len();
+    let plain = word::without_spent_word(config, reports);
+    let (config, are_all_here) = (plain.as_ref().unwrap_or(config), reports.len() == config.hosts.len());
     if reports.iter().any(|report| lone_host::why_wait(config, &report.standing).is_some()) {
         return Ruling::Wait;
     }
@@ -110,8 +111,7 @@ fn too_short(config: &Config, census: &Census<'_>) -> Error {
 /// The error for a commit that lacks `what`, if that may lie on hosts which the list leaves out. Those are not lost.
 pub fn refuse_short_list(config: &Config, reports: &[&Report], what: &str) -> Option<Error> {
     let is_in_doubt = |census: &Census<'_>| census.has_unlisted(config) && !Mutation::LoseUnlisted.is_active();
-    let census =
-        Census::take(config, reports).filter(|census| is_in_doubt(census) && !word::accepts_loss(config, reports))?;
+    let census = Census::take(config, reports).filter(|census| is_in_doubt(census) && !config.accept_loss)?;
     let (then, now) = (census.record.machines, config.machines());
     let message = format!(
         "the last commit cannot be recovered on this list: {what}. The job ran on {then} machines, and those that are not \

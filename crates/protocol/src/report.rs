@@ -52,6 +52,8 @@ pub enum Event {
     Notice(String),
     /// The same for something that only this machine knows, so that it must be told even in a shared log.
     LocalNotice(String),
+    /// Of the hosts that share a log, the two lowest that take part from now on.
+    Speakers(Vec<u16>),
     /// A line that a rank wrote, without its newline.
     Output {
         /// Who wrote it.
@@ -173,8 +175,8 @@ impl fmt::Display for Culprit {
 pub struct Outcome {
     /// What rank 0 published last.
     pub result: Option<Vec<u8>>,
-    /// The lowest machine that took part to the end. Where hosts share a log, it prints the result.
-    pub first_machine: u16,
+    /// Of the hosts that share a log, the lowest that took part to the end. It prints the result.
+    pub first_machine: Option<u16>,
     /// How many the job has, with any that have joined.
     pub machines: u16,
     /// Each field's largest value over the ranks.

@@ -95,7 +95,8 @@ impl<'a> Yardstick<'a> {
         // An attempt that went back may have been cut short before every machine had followed it. All had promised it.
         let has_gone_back = newer.commit() < Some(left_out)
             && newer.record.is_some_and(|record| record.epoch.counter <= older.promised);
-        if self.config.accept_loss && has_gone_back {
+        // That has spent its token, which the user still gives.
+        if (self.config.accept_loss || self.config.token.is_some()) && has_gone_back {
             return unproven_descent(newer, line, older);
         }
         let reported = older.reported.filter(|reported| line.bypasses(*reported));

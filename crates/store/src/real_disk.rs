@@ -14,8 +14,9 @@ use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate, fstatfs};
 use super::disk::{Disk, DiskFile, FileTimes};
 use crate::bounds::LEAST_HOLE_BYTES;
 use crate::file_handle::file_handle;
+use crate::is_local;
 use crate::mutation::Mutation;
-use crate::remote::{RemoteFile, is_local};
+use crate::remote::RemoteFile;
 
 /// The operating system's.
 pub struct RealDisk;

@@ -12,28 +12,9 @@ use std::os::fd::{AsRawFd, RawFd};
 use std::path::Path;
 use std::sync::{OnceLock, PoisonError, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
-use libc::{
-    BTRFS_SUPER_MAGIC, EXT4_SUPER_MAGIC, F2FS_SUPER_MAGIC, OVERLAYFS_SUPER_MAGIC, TMPFS_MAGIC, XFS_SUPER_MAGIC,
-};
-use rustix::fs::{Advice, StatFs};
+use rustix::fs::Advice;
 
 use crate::disk::{DiskFile, FileTimes};
-
-const ZFS_SUPER_MAGIC: libc::c_long = 0x2FC1_2FC1;
-
-/// Whether only this kernel can have mounted a file system. Such a one keeps a late error for the writer's next sync.
-pub fn is_local(disk: StatFs) -> bool {
-    [
-        EXT4_SUPER_MAGIC,
-        XFS_SUPER_MAGIC,
-        BTRFS_SUPER_MAGIC,
-        F2FS_SUPER_MAGIC,
-        ZFS_SUPER_MAGIC,
-        TMPFS_MAGIC,
-        OVERLAYFS_SUPER_MAGIC,
-    ]
-    .contains(&disk.f_type)
-}
 
 /// Each that is open for writing, with the number of any error that a new process has taken.
 type Errors = BTreeMap<RawFd, OnceLock<i32>>;

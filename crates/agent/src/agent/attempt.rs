@@ -293,6 +293,10 @@ impl Attempt {
                 self.refuse(error, &fixtures.site, view);
                 return None;
             }
+            News::LacksFiles(files) => {
+                files.into_iter().for_each(|file| file.add_to(&mut view.lacking_files));
+                return None;
+            }
             News::HasSteps => {
                 view.has_steps = true;
                 return None;

@@ -4,6 +4,7 @@ mod catch_up;
 mod check;
 mod clients;
 mod hosts;
+mod lines;
 mod parity;
 mod storage;
 mod timelines;
@@ -60,6 +61,7 @@ pub struct Agent<'a> {
     drain_listener: Option<DrainListener>,
     reception: Reception,
     has_rank_0_just_asked: bool,
+    held_votes: lines::HeldVotes,
     timelines: timelines::Timelines,
     watching: watching::Watching,
     mark_search: storage::MarkSearch,
@@ -86,13 +88,17 @@ impl<'a> Agent<'a> {
         queue: &'a mut EventQueue<Input>,
         retried: Option<Standing>,
     ) -> io::Result<Self> {
-        let (site, life) = (&fixtures.site, u64::from_le_bytes(random_bytes()));
-        let (config, me) = (Arc::new(site.config()), Ident { machine: site.machine, life });
+        let life = u64::from_le_bytes(random_bytes());
         let ((disk_thread, standing), failure) = match (DiskThread::start(fixtures, life), retried) {
             (Err(error), Some(last)) if is_disk_error(&error) => ((DiskThread::failed(fixtures)?, last), Some(error)),
             (started, _) => (started?, None),
         };
-        let listeners = &fixtures.listeners.agents;
+        if failure.is_none() {
+            let _watch = crate::DiskWatch::over(fixtures.site.dir.as_deref(), fixtures.site.launch.timeout);
+            fixtures.site.name_disk();
+        }
+        let (site, listeners) = (&fixtures.site, &fixtures.listeners.agents);
+        let (config, me) = (Arc::new(site.config()), Ident { machine: site.machine, life });
         let (fabric, mut all_listeners) = site.open_fabric(listeners)?;
         all_listeners.extend(listeners.iter().map(TcpListener::try_clone).collect::<io::Result<Vec<_>>>()?);
         let endpoint = Arc::new(Endpoint { fabric, ..site.endpoint(me, listeners)? });
@@ -108,6 +114,7 @@ impl<'a> Agent<'a> {
         let status_writer = StatusWriter::start(site, failure.is_none().then_some(&disk_thread.folder), &standing)?;
         let mut node = Node::new(config.clone(), life, standing, site.setback.clone(), Duration::ZERO);
         node.forgive(site.forgiven);
+        node.recall_start(site.has_seen_start);
         disk_thread.mark.inspect(|mark| node.show_mark(*mark));
         let mut agent = Self {
             mesh: (!listeners.is_empty()).then(mesh).transpose()?,
@@ -115,6 +122,7 @@ impl<'a> Agent<'a> {
             drain_listener: DrainListener::open(site),
             reception: Reception::default(),
             has_rank_0_just_asked: false,
+            held_votes: Default::default(),
             timelines: Default::default(),
             watching: Default::default(),
             mark_search: Default::default(),
@@ -671,6 +679,7 @@ impl<'a> Agent<'a> {
                 self.take(Input::Launcher(FromLauncher::Interrupt), now);
             }
             Input::Launcher(FromLauncher::Replied { restarts }) => self.node.note_reply(restarts),
+            Input::Launcher(FromLauncher::HasPrinted(mark)) => self.note_printed(mark),
             Input::Launcher(FromLauncher::Recap(recap)) => self.node.give_recap(recap),
             Input::Launcher(FromLauncher::Outlook(outlook)) => self.watching.outlook = outlook,
             Input::Launcher(FromLauncher::HasRequests(has_any)) => self.reception.expects_requests = has_any,
@@ -679,6 +688,7 @@ impl<'a> Agent<'a> {
             Input::Disk { life, .. } if life != self.endpoint.me.life => {}
             Input::Disk { result: Err(error), .. } => self.suffer(&error, self.config.machine),
             Input::Disk { result: Ok((epoch, done, standing)), .. } => {
+                let Some(done) = self.hold_vote(epoch, done) else { return };
                 self.node.disk_done(epoch, &done, standing);
                 match (done, self.attempt_of(epoch)) {
                     (Done::Surveyed(inventory), Some(attempt)) => {
@@ -735,6 +745,7 @@ impl<'a> Agent<'a> {
                 };
                 match (attempt.epoch, news) {
                     (epoch, News::CutsAreReady) => self.take(Input::CutsAreReady(epoch), now),
+                    (_, News::LinesTaken(mark)) => self.note_lines_taken(mark),
                     (epoch, News::Previewed) => {
                         if let Some(job) = attempt.note_previewed() {
                             self.disk_thread.send(epoch, job, None);
@@ -785,6 +796,7 @@ impl<'a> Agent<'a> {
                 self.node.part(culprit.detail.clone()).into_iter().for_each(|action| self.act(action));
                 self.fixtures.site.setback = Some(Setback { count, culprit, is_crash: false });
                 self.fixtures.site.forgiven = directive.experience.forgiven;
+                self.fixtures.site.has_seen_start = directive.experience.has_seen_start;
                 self.exit = Some(Exit::Reboot);
             }
             // Shared storage is as full for all the others.

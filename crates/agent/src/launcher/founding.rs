@@ -3,9 +3,11 @@
 //! A command of its own gives that word. An option would stay in the job's command, and say the same after a lost disk.
 
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::UNIX_EPOCH;
 
 use hashferry_store::{Folder, RealDisk, at};
 
@@ -23,14 +25,26 @@ pub fn init(dir: &Path) -> Result<(), Error> {
         let message = format!("{} holds a job already, which its usual command resumes", dir.display());
         return Err(Error::new(ErrorKind::Usage, message));
     }
-    let put = || -> io::Result<()> { File::create(dir.join(NEW)).and_then(|_| File::open(dir)?.sync_all()) };
+    let put = || -> io::Result<()> {
+        let mut file = File::create(dir.join(NEW))?;
+        file.write_all(name_of(&file)?.as_bytes()).and_then(|()| file.sync_all())?;
+        File::open(dir)?.sync_all()
+    };
     put().map_err(|error| folder_error(&at(dir)(error)))
 }
 
 /// Whether hosts may have joined this one, and have the job on disks of their own.
 pub fn may_have_grown(launch: &Launch, dir: &Path) -> bool {
     let is_lone = matches!(&launch.placement, Placement::Hosts(hosts) if hosts.names.len() == 1);
-    is_lone && !launch.shared_storage && !dir.join(NEW).exists()
+    let is_new = || File::open(dir.join(NEW)).and_then(|file| Ok(name_of(&file)? == io::read_to_string(&file)?));
+    is_lone && !launch.shared_storage && !is_new().unwrap_or(false)
+}
+
+/// The file holds this, so that a backup of it says nothing.
+fn name_of(file: &File) -> io::Result<String> {
+    let found = file.metadata()?;
+    let birth = found.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok()).unwrap_or_default();
+    Ok(format!("{} {}", found.ino(), birth.as_nanos()))
 }
 
 /// Call it once the job has a record in the folder.

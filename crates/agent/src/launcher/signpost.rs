@@ -15,8 +15,9 @@ fn start_of_name(key: &[u8; 32]) -> String {
     format!("{PREFIX}{}-", &blake3::Hash::from(*key).to_hex()[..16])
 }
 
-fn own_host() -> Vec<u8> {
-    rustix::system::uname().nodename().to_bytes().into()
+/// An empty file beside the job's folder. Whatever empties `$TMPDIR` takes it too, and a user who removes the folder does not.
+fn witness_of(dir: &Path) -> PathBuf {
+    dir.with_file_name(format!("stopped-{}", dir.file_name().unwrap_or_default().display()))
 }
 
 /// Returns its path. Like the barrier, it counts once its file has been closed.
@@ -24,9 +25,13 @@ pub fn put_up(dir: &Path, key: &[u8; 32]) -> io::Result<(PathBuf, File)> {
     let here = std::env::current_dir()?;
     let mut draft = tempfile::Builder::new().prefix(".hashferry-").tempfile_in(&here)?;
     let _ = draft.as_file().try_lock();
-    draft.write_all(&[&own_host()[..], b"\n", std::path::absolute(dir)?.as_os_str().as_bytes()].concat())?;
+    draft.write_all(
+        &[rustix::system::uname().nodename().to_bytes(), b"\n", std::path::absolute(dir)?.as_os_str().as_bytes()]
+            .concat(),
+    )?;
     draft.as_file().sync_data()?;
     let path = here.join(start_of_name(key) + &dir.file_name().unwrap_or_default().to_string_lossy());
+    File::create(witness_of(dir))?;
     let file = draft.persist(&path)?;
     File::open(here)?.sync_all().map(|()| (path, file))
 }
@@ -34,6 +39,7 @@ pub fn put_up(dir: &Path, key: &[u8; 32]) -> io::Result<(PathBuf, File)> {
 /// Does nothing to a path that is no signpost's.
 pub fn take_down(path: &Path) {
     if path.file_name().is_some_and(|name| name.as_bytes().starts_with(PREFIX.as_bytes())) {
+        read(path).inspect(|signpost| _ = fs::remove_file(witness_of(&signpost.dir)));
         let _ = fs::remove_file(path);
     }
 }
@@ -45,6 +51,13 @@ pub struct Signpost {
     pub dir: PathBuf,
 }
 
+fn read(path: &Path) -> Option<Signpost> {
+    let text = fs::read(path).ok()?;
+    let (host, dir) = text.split_at(text.iter().position(|byte| *byte == b'\n')?);
+    let (host, dir) = (String::from_utf8_lossy(host).into(), OsStr::from_bytes(&dir[1..]).into());
+    Some(Signpost { path: path.into(), host, dir })
+}
+
 /// One for this key, unless the user has removed its folder. Such signposts are taken down.
 pub fn find(key: &[u8; 32]) -> Option<Signpost> {
     let entries = fs::read_dir(std::env::current_dir().ok()?).ok()?.flatten();
@@ -52,14 +65,11 @@ pub fn find(key: &[u8; 32]) -> Option<Signpost> {
     entries.filter(|entry| entry.file_name().as_bytes().starts_with(start.as_bytes())).find_map(|entry| {
         let path = entry.path();
         File::open(&path).ok().filter(|it| !matches!(it.try_lock_shared(), Err(TryLockError::WouldBlock)))?;
-        let text = fs::read(&path).ok()?;
-        let (host, dir) = text.split_at(text.iter().position(|byte| *byte == b'\n')?);
-        let dir = PathBuf::from(OsStr::from_bytes(&dir[1..]));
-        // A scheduler removes the whole of a job's `$TMPDIR`, and a user only the folder that a message has named.
-        if host == own_host() && !dir.exists() && dir.parent().is_some_and(Path::exists) {
+        let signpost = read(&path)?;
+        if !signpost.dir.exists() && witness_of(&signpost.dir).exists() {
             take_down(&path);
             return None;
         }
-        Some(Signpost { path, host: String::from_utf8_lossy(host).into(), dir })
+        Some(signpost)
     })
 }

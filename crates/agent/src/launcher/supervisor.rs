@@ -269,6 +269,9 @@ impl<'a> Supervisor<'a> {
                     orders(FromLauncher::Recap(recap));
                 }
             }
+            Message::Agent(place, ToLauncher::AwaitsLines(mark)) => {
+                self.agents[place].orders.iter().for_each(|orders| orders(FromLauncher::HasPrinted(mark)));
+            }
             Message::Agent(_, ToLauncher::Renumbered(place)) => self.site.machine = place,
             Message::Agent(place, ToLauncher::WantsOutlook) => {
                 let outlook = self.site.launch.outlook.get();

@@ -285,6 +285,11 @@ impl Crew {
         self.shared.cut_bytes.load(Relaxed) / self.shared.io_threads
     }
 
+    /// Returns whether [`News::LinesTaken`] will follow.
+    pub fn take_lines(&self) -> bool {
+        self.output.as_ref().map(|output| output.take_lines()).is_some()
+    }
+
     pub fn dismiss(self, reason: String) -> Teardown {
         self.spawner.iter().for_each(|spawner| spawner.kill_all());
         self.output.iter().for_each(|output| output.empty_all());

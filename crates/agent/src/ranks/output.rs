@@ -29,6 +29,7 @@ enum Mail {
     Rank(usize, Trace),
     LinesHavePassed,
     EmptyAll,
+    TakeLines,
     Quit,
 }
 
@@ -47,6 +48,11 @@ impl Output {
 
     pub fn send(&self, local_rank: usize, trace: Trace) {
         self.0.send(Mail::Rank(local_rank, trace));
+    }
+
+    /// Has every whole line that the ranks have written so far passed on. [`News::LinesTaken`] follows.
+    pub fn take_lines(&self) {
+        self.0.send(Mail::TakeLines);
     }
 
     /// The ranks have been killed, and one that is stuck on a disk may never end.
@@ -96,6 +102,10 @@ impl Reader {
                     Mail::Rank(local_rank, Trace::Ended(status)) => self.bury(local_rank, status),
                     Mail::LinesHavePassed => {}
                     Mail::EmptyAll => (0..2 * self.shared.ranks.len()).for_each(|key| self.empty(key)),
+                    Mail::TakeLines => {
+                        (0..2 * self.shared.ranks.len()).for_each(|key| self.read_all(key));
+                        self.shared.tell(0, News::LinesTaken(self.outbox.mark()));
+                    }
                     Mail::Quit => return,
                 }
             }
@@ -133,8 +143,8 @@ impl Reader {
         }
     }
 
-    /// Passes on what the pipe holds now. A child that has outlived its rank may keep filling it.
-    fn empty(&mut self, key: usize) {
+    /// Reads what the pipe holds now. A rank, or a child that has outlived it, may keep filling it.
+    fn read_all(&mut self, key: usize) {
         let Some((pipe, _)) = self.pipes.get(&key) else { return };
         let mut left_bytes = rustix::io::ioctl_fionread(pipe).map_or(usize::MAX, |bytes| bytes as usize);
         while left_bytes > 0
@@ -142,6 +152,11 @@ impl Reader {
         {
             left_bytes = left_bytes.saturating_sub(count);
         }
+    }
+
+    /// The same, and passes on the unfinished line too.
+    fn empty(&mut self, key: usize) {
+        self.read_all(key);
         if let Some((_, rest)) = self.pipes.get_mut(&key).filter(|(_, rest)| !rest.is_empty()) {
             let rest = std::mem::take(rest);
             self.unfinished_bytes -= rest.len();

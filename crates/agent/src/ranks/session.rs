@@ -398,6 +398,7 @@ impl Session {
             (ToAgent::Notice(notice), _) => News::Notice(notice),
             (ToAgent::HasSteps, _) => News::HasSteps,
             (ToAgent::Sizing(sizing), _) => News::Sizing(sizing),
+            (ToAgent::LacksFiles(files), _) => News::LacksFiles(files),
             (ToAgent::Done(stats), _) => News::Done(stats),
             (ToAgent::Exchanges(exchanges), _) => {
                 self.shared.trace().into_iter().zip([exchanges]).for_each(|(mut trace, noted)| trace.note(rank, noted));

@@ -43,6 +43,10 @@ pub enum News {
     PeeksAtRequests,
     Answered(u64, Vec<u8>),
     CutsAreReady,
+    /// The ranks' lines are in the outbox, up to this mark.
+    LinesTaken(u64),
+    /// Files that its steps have written on other hosts, and that this one lacks.
+    LacksFiles(Vec<hashferry_control::WrittenFile>),
 }
 
 /// What those threads share.

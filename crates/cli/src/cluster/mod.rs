@@ -120,9 +120,9 @@ impl<'a> Cluster<'a> {
         self.options.cluster.interface.iter().filter(|_| self.hosts() > 1).map(|name| name.trim().to_owned()).collect()
     }
 
-    /// Whether all hosts write to one log, so that most should keep quiet.
+    /// Whether all hosts write to one log, so that most should keep quiet. One that joins has been started apart.
     pub fn shares_log(&self) -> bool {
-        self.task.is_some()
+        self.task.is_some() && self.options.cluster.join.is_none()
     }
 
     /// For the first host: why it has no standard input, with a remedy. A starter gives its own to task 0, wherever that is.

@@ -26,8 +26,10 @@ type Estimate = Arc<Mutex<Option<(String, Instant)>>>;
 pub struct Monitor {
     /// Hidden unless standard error is a terminal.
     bar: ProgressBar,
-    /// Among hosts that share a log. The first speaks for the job, and the second when the first is the culprit.
-    place_in_log: u16,
+    /// This host's number, if it shares a log with others.
+    sharer: Option<u16>,
+    /// Of those, the first speaks for the job, and the second when the first is the culprit.
+    speakers: Vec<u16>,
     /// Standard output carries JSON, so the ranks' own goes to standard error.
     stdout_is_taken: bool,
     launched: Instant,
@@ -47,13 +49,14 @@ pub struct Monitor {
 }
 
 impl Monitor {
-    pub fn new(place_in_log: u16, stdout_is_taken: bool) -> Self {
+    pub fn new(sharer: Option<u16>, stdout_is_taken: bool) -> Self {
         let estimate = Estimate::default();
-        let bar = if place_in_log == 0 { ProgressBar::new(BAR_STEPS) } else { ProgressBar::hidden() };
+        let bar = if sharer.unwrap_or(0) == 0 { ProgressBar::new(BAR_STEPS) } else { ProgressBar::hidden() };
         let now = Instant::now();
         Self {
             bar: bar.with_style(style(BAR, &estimate)).with_message("starting"),
-            place_in_log,
+            sharer,
+            speakers: vec![0, 1],
             stdout_is_taken,
             launched: now,
             last_line: now,
@@ -86,6 +89,7 @@ impl Monitor {
             Event::Outgrown { cause, wait, .. } => {
                 self.line(format!("warning: {cause}; the job waits {wait:?} for more hosts to --join"))
             }
+            Event::Speakers(speakers) => self.speakers.clone_from(speakers),
             Event::LocalNotice(notice) => self.line(notice.clone()),
             Event::Resuming => self.has_committed = true,
             Event::Started { round } => {
@@ -108,8 +112,13 @@ impl Monitor {
         }
     }
 
+    /// It is 0 for a log of its own, and 2 for a host that is no speaker.
+    pub fn place_in_log(&self) -> usize {
+        self.sharer.map_or(0, |own| self.speakers.iter().position(|speaker| *speaker == own).unwrap_or(2))
+    }
+
     fn reports(&self, culprit: &Culprit) -> bool {
-        self.place_in_log == u16::from(culprit.machine == 0 && self.place_in_log > 0)
+        self.place_in_log() == 0 || (self.place_in_log() == 1 && culprit.machine == self.speakers[0])
     }
 
     fn line(&self, text: String) {
@@ -118,7 +127,7 @@ impl Monitor {
 
     /// What every host knows, and one says.
     fn tell(&self, text: String) {
-        if self.place_in_log == 0 {
+        if self.place_in_log() == 0 {
             self.line(text);
         }
     }
@@ -151,7 +160,7 @@ impl Monitor {
         let left = left.filter(|_| self.holdup.is_none());
         let time_left = left.clone().map(|range| range.into_inner().into());
         self.shared_outlook.set(Some(hashferry_agent::Outlook { share_done: share, time_left }));
-        if !self.bar.is_hidden() || (self.place_in_log == 0 && self.last_line.elapsed() >= limits::LOG_PERIOD) {
+        if !self.bar.is_hidden() || (self.place_in_log() == 0 && self.last_line.elapsed() >= limits::LOG_PERIOD) {
             self.show_progress(&Progress { terms, ..progress }, share, left);
         }
     }

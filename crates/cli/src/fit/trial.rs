@@ -193,7 +193,7 @@ fn count_on(ranks: u32, job: (Vec<u8>, [u8; 32]), setting: &Setting, options: &O
     if setting.min_coefficient > Some(0.0) {
         say("a count runs the whole job on this host; `plan --estimate` gives a rough size within a minute");
     }
-    let (mut monitor, mut count) = (Monitor::new(0, true), None);
+    let (mut monitor, mut count) = (Monitor::new(None, true), None);
     let ended = hashferry_agent::run(launch, None, |event| match event {
         Event::Counted(bytes) => count = postcard::from_bytes(&bytes).ok(),
         Event::Started { .. } => {

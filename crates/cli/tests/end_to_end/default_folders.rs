@@ -165,7 +165,9 @@ fn so_it_is_under_another_tmpdir_even_if_the_first_is_gone() {
     stop_after_a_step();
     fs::remove_dir_all(scratch.path("first")).unwrap();
     let signpost = signposts().next().unwrap();
-    start("second").finish().expect(2, &[IS_BARRED, signpost.file_name().unwrap().to_str().unwrap()]);
+    for tmp in ["second", "first"] {
+        start(tmp).finish().expect(2, &[IS_BARRED, signpost.file_name().unwrap().to_str().unwrap()]);
+    }
     fs::remove_file(signpost).unwrap();
     grown(&scratch, SERVE, 0).finish().expect(0, &[]);
     assert_eq!(signposts().count(), 0);

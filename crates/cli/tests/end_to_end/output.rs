@@ -56,6 +56,7 @@ fn ranks_may_work_for_longer_than_the_timeout_after_they_have_left_the_job() {
 #[test]
 fn a_reader_that_pauses_gets_each_line_once_and_nobody_is_blamed() {
     let (scratch, solver) = (Scratch::new(), example("talking"));
+    scratch.write("late", "");
     let (mut run, pipe) = start_piped(&scratch, &format!("run -n 2 --machines 2 --timeout 2s -- {solver} {STEPS}"));
     wait_for_file(&mut run, &scratch, "finished");
     sleep(Duration::from_secs(5));
@@ -64,10 +65,47 @@ fn a_reader_that_pauses_gets_each_line_once_and_nobody_is_blamed() {
 }
 
 #[test]
+fn a_host_that_is_killed_behind_a_slow_reader_loses_no_line() {
+    for machines in ["", "--machines 2"] {
+        let (scratch, solver) = (Scratch::new(), example("talking"));
+        let command = format!("run -n 2 {machines} --dir state --commit-every 1 -- {solver} {STEPS}");
+        let (mut run, pipe) = start_piped(&scratch, &command);
+        wait_for_file(&mut run, &scratch, "printed");
+        // Time for the commit, were it not to wait.
+        sleep(Duration::from_millis(500));
+        run.kill_all();
+        let text = io::read_to_string(pipe).unwrap() + &scratch.run(&command).expect(0, &[]).stdout;
+        assert_eq!(BTreeSet::from_iter(steps_in(&text)).len(), STEPS, "{machines}");
+    }
+}
+
+#[test]
+fn the_tasks_of_a_starter_keep_their_log_and_print_the_result_after_their_first_is_replaced() {
+    let (scratch, solver, port) = (Scratch::new(), example("talking"), Port::claim());
+    ["stay", "result"].into_iter().for_each(|name| scratch.write(name, name));
+    let start = |variables: &str, place: &str| {
+        let shell = format!("export HASHFERRY_SECRET='a secret of the tests' {variables}");
+        let options = format!("--hosts 127.0.0.[21-23] --port {port} {place} --output stay --output result");
+        Running::start(&mut scratch.command_after(&shell, &format!("run -n 3 {options} -- {solver} 0")))
+    };
+    let task = |it| start(&format!("OMPI_COMM_WORLD_SIZE=3 OMPI_COMM_WORLD_RANK={it}"), &format!("--dir disk-{it}"));
+    let [mut first, mut second, third] = [0, 1, 2].map(task);
+    first.wait_for_log("committed round");
+    scratch.run("drain --dir disk-0").expect(0, &[]);
+    first.finish().expect(0, &[]);
+    let mut joiner = start("", "--join=127.0.0.24 --dir disk-3");
+    joiner.rank(0);
+    second.wait_for_log("127.0.0.24 takes the place of 127.0.0.21");
+    fs::remove_file(scratch.path("stay")).unwrap();
+    let printed = [second, third, joiner].map(|host| host.finish().expect(0, &[]).stdout.contains("result"));
+    assert_eq!(printed, [true, false, true]);
+}
+
+#[test]
 fn lines_of_a_failed_attempt_outlast_the_attempts_after_it() {
     for machines in ["", "--machines 2"] {
         let (scratch, solver) = (Scratch::new(), example("talking"));
-        scratch.write("crash", "");
+        ["crash", "late"].into_iter().for_each(|name| scratch.write(name, ""));
         let (mut run, pipe) = start_piped(&scratch, &format!("run -n 2 {machines} --timeout 2s -- {solver} {STEPS}"));
         wait_for_file(&mut run, &scratch, "finished");
         // Time for the job to end, were it not to wait.
@@ -84,7 +122,7 @@ fn a_stop_waits_for_a_slow_reader_to_take_the_lines_of_committed_steps() {
         let (scratch, solver) = (Scratch::new(), example("talking"));
         scratch.write("stay", "");
         let (mut run, pipe) = start_piped(&scratch, &format!("run -n 2 {machines} --timeout 2s -- {solver} {STEPS}"));
-        wait_for_file(&mut run, &scratch, "committed");
+        wait_for_file(&mut run, &scratch, "printed");
         run.launcher().signal(Signal::TERM);
         let mut lines = pipe.lines();
         // The signal is taken once the first lines have made room.
@@ -101,7 +139,7 @@ fn a_stop_waits_for_as_long_as_its_reader_reads() {
     scratch.write("stay", "");
     scratch.write("solver.sh", format!("yes $(printf %01000d 0) | head -n 150; {solver} 0"));
     let (mut run, pipe) = start_piped(&scratch, "run -n 1 --timeout 2s -- sh solver.sh");
-    wait_for_file(&mut run, &scratch, "committed");
+    wait_for_file(&mut run, &scratch, "printed");
     run.launcher().signal(Signal::TERM);
     // For longer than the grace, and for fewer lines than wait ahead of the signal.
     let mut lines = pipe.lines();
@@ -183,7 +221,7 @@ fn a_result_that_cannot_be_printed_can_be_had_from_its_folder() {
 fn a_stop_that_is_stuck_on_its_reader_names_the_default_folder() {
     let (scratch, solver) = (Scratch::new(), example("talking"));
     let (mut run, _unread) = start_piped(&scratch, &format!("run -n 2 --timeout 2s -- {solver} {STEPS}"));
-    wait_for_file(&mut run, &scratch, "committed");
+    wait_for_file(&mut run, &scratch, "printed");
     run.launcher().signal(Signal::TERM);
     named_folder(&scratch, &run.finish().expect(75, &["still to be printed are lost"]));
 }

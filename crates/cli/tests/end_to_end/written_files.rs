@@ -40,6 +40,26 @@ fn a_crash_leaves_the_last_whole_files_and_the_resumed_job_writes_the_rest() {
     }
 }
 
+#[test]
+fn files_that_have_gone_with_their_host_are_named_and_others_that_were_taken_away_are_not() {
+    let (scratch, solver) = (Scratch::new(), example("writing"));
+    let launch =
+        |options: &str| scratch.run(&format!("run --machines 3 --dir state {options} -- {solver} out-RANK/sum"));
+    launch("-n 3").expect(0, &[]);
+    if !rustix::fs::statfs(scratch.path("out-1")).is_ok_and(hashferry_control::is_local) {
+        return hashferry_testing::skip("what needs a local disk");
+    }
+    fs::rename(scratch.path("out-1"), scratch.path("fetched")).unwrap();
+    launch("-n 3").expect(0, &[]);
+    fs::rename(scratch.path("state/machine-1"), scratch.path("lost")).unwrap();
+    for options in ["-n 3", "-n 4 --resize", "-n 4 --resize"] {
+        launch(options).expect(1, &["files that it wrote are missing", "out-1/sum"]);
+    }
+    launch("-n 4 --resize --accept-loss").expect(0, &[]);
+    fs::rename(scratch.path("fetched"), scratch.path("out-1")).unwrap();
+    launch("-n 4 --resize").expect(0, &[]);
+}
+
 /// The rank that makes the drafts' folder does the renames. So the others are held until rank 0 has made it.
 fn start_with_renames_on_rank_0(scratch: &Scratch, place: &str, command: &str) -> Option<Running> {
     let mut run = start_and_wait_at(scratch, "before-the-write", command);

@@ -37,6 +37,7 @@ impl SafePoint<'_> {
             routing: Routing::Current,
             keyed_lines: std::mem::take(&mut self.commits.keyed_lines),
             layers,
+            written: self.commits.written.files.clone(),
         };
         let world = image.encode();
         (self.commits.regions, self.commits.keyed_lines) = (image.regions, image.keyed_lines);

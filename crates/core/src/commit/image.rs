@@ -60,6 +60,8 @@ pub(super) struct WorldImage {
     pub routing: Routing,
     pub keyed_lines: KeyedLines,
     pub layers: Whereabouts,
+    /// It comes last, and images of 0.3.0 and earlier lack it.
+    pub written: Vec<hashferry_control::WrittenFile>,
 }
 
 /// The end of an image, but for its [`KeyedLines`] and the place of its layers. Those of `29a4b4a2` and earlier lack all
@@ -84,6 +86,7 @@ impl WorldImage {
             tail,
             &self.keyed_lines,
             &self.layers,
+            &self.written,
         );
         postcard::to_stdvec(&parts).expect("plain numbers serialise")
     }
@@ -110,12 +113,13 @@ impl WorldImage {
         };
         let (Tail { fields, .. }, rest) = take_if_there(tail).map_err(malformed)?;
         let (keyed_lines, rest) = take_if_there(rest).map_err(malformed)?;
-        let layers = match version {
-            ..=6 => Whereabouts { stream: LAYERS_STREAM.into(), start: 0 },
-            _ => postcard::from_bytes(rest).map_err(malformed)?,
+        let (layers, rest) = match version {
+            ..=6 => (Whereabouts { stream: LAYERS_STREAM.into(), start: 0 }, &[][..]),
+            _ => postcard::take_from_bytes(rest).map_err(malformed)?,
         };
+        let (written, _) = take_if_there(rest).map_err(malformed)?;
         regions.0.iter_mut().zip(fields).for_each(|((_, stored), fields)| stored.fields = fields);
-        Ok(Self { counters, regions, incomplete_layers, routing, keyed_lines, layers })
+        Ok(Self { counters, regions, incomplete_layers, routing, keyed_lines, layers, written })
     }
 }
 

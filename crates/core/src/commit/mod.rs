@@ -29,6 +29,7 @@ mod save;
 mod saved;
 mod shelves;
 mod spare;
+mod written;
 
 use std::sync::Arc;
 use std::time::Instant;
@@ -151,6 +152,7 @@ pub struct Commits {
     pub(crate) is_under_way: bool,
     publication: Publication,
     keyed_lines: KeyedLines,
+    written: written::Written,
     image_time: Instant,
     /// What the last image cost, in bytes written, for each kind of safe point.
     image_bytes: [u64; 3],
@@ -226,6 +228,7 @@ impl Commits {
             is_under_way: false,
             publication: Publication::Earlier,
             keyed_lines: KeyedLines::new(),
+            written: welcome.map(written::Written::new).unwrap_or_default(),
             image_time: Instant::now(),
             image_bytes: [0; 3],
             checked_time: None,

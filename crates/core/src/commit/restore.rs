@@ -50,11 +50,11 @@ impl Commits {
     /// Brings back the world's own part of the image, and readies the journal.
     pub(crate) fn resume(&mut self, rounds: &mut Rounds, layers: &mut Layers, admission: &Admission) -> Result<()> {
         if !self.is_resumed() {
-            return self.publish_inherited_result();
+            return self.inherit_written().and_then(|()| self.publish_inherited_result());
         }
-        let WorldImage { counters, regions, incomplete_layers, routing, keyed_lines, layers: whereabouts } =
+        let WorldImage { counters, regions, incomplete_layers, routing, keyed_lines, layers: whereabouts, written } =
             self.saved().world_image()?;
-        self.keyed_lines = keyed_lines;
+        (self.keyed_lines, self.written.files) = (keyed_lines, written);
         (rounds.round, rounds.direct_shifts) = (counters.round, counters.direct_shifts);
         (self.regions, layers.incomplete) = (regions, IncompleteLayers::restore(incomplete_layers));
         rounds.use_radix(counters.radix);

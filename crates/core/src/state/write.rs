@@ -146,6 +146,7 @@ impl Writing {
 
     fn install(&self, world: &mut World, has_draft: bool) -> Result<()> {
         self.sync_other_files(world, has_draft)?;
+        let mut installed = Vec::new();
         self.drafts.keep(|| {
             let (drafts, names) = (self.drafts.path(), self.names()?);
             fs::remove_file(drafts.join(MARK))?;
@@ -164,9 +165,11 @@ impl Writing {
                 draft.sync_all()?;
             }
             names.iter().try_for_each(|name| fs::rename(drafts.join(name), self.folder.join(name)))?;
+            installed.extend(names.iter().map(|name| self.folder.join(name)));
             let Some(rehearsal) = &world.commits.rehearsal else { return Ok(()) };
             names.iter().try_for_each(|name| rehearsal.note_file(&self.folder.join(name)))
         })?;
+        installed.iter().for_each(|path| world.commits.note_written(path));
         self.drafts.close(world)
     }
 }

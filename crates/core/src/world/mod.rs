@@ -163,6 +163,7 @@ impl World {
         self.rounds.links.check_no_round_is_unfinished()?;
         self.release_scratch();
         self.commits.publish_earlier_result()?;
+        self.commits.report_lacking_files()?;
         self.agent.iter().try_for_each(|agent| gather_timelines(&mut self.rounds, agent))?;
         let stats = self.stats()?;
         self.is_finished = true;

@@ -242,6 +242,7 @@ impl Attempt {
         if works.len() < members.len() {
             return Turn::Stay;
         }
+        self.drop_spent_word(&works, &directive.phase);
         let offers = works.iter().map(|(report, work)| (report.from.machine, &work.crew.offer));
         if let Err(error) = self.agreement.merge(&self.config, offers, &mut directive.list) {
             return Turn::End(Err(error));
@@ -398,6 +399,7 @@ impl Attempt {
                 let (founding, newest) = (record.is_none(), record.and_then(|record| record.commit));
                 let newest =
                     newest.filter(|commit| survey::named_beside(&self.config, *commit, works).next().is_none());
+                directive.speakers = summary::sharers_of_log(works).take(2).collect();
                 self.is_restart = !founding || restarts > 0;
                 Phase::Promise { founding, newest }
             }
@@ -495,7 +497,10 @@ impl Attempt {
                 if !have_exited || !(has_looked || self.config.pace == Pace::Never) {
                     return Err(Turn::Stay);
                 }
-                return Err(Turn::End(Ok(summary::outcome(&self.config, works, restarts, self.resumed_from_round))));
+                let mut outcome = summary::outcome(&self.config, works, restarts, self.resumed_from_round);
+                let present = Vec::from_iter(membership.fresh(now, self.config.lull()));
+                outcome.damage = outcome.damage.or_else(|| summary::name_lost_files(works, &present));
+                return Err(Turn::End(Ok(outcome)));
             }
             _ => return Err(Turn::Stay),
         })

@@ -30,6 +30,16 @@ pub enum RecapFrom {
 }
 
 impl Attempt {
+    /// Call it whenever all members have been heard. A token that a script has kept gives this attempt no leave of any kind.
+    pub(super) fn drop_spent_word(&mut self, works: &Works<'_>, phase: &Phase) {
+        if self.config.token.is_some()
+            && matches!(phase, Phase::Muster(..) | Phase::Promise { .. } | Phase::Survey { .. })
+            && let Some(plain) = word::without_spent_word(&self.config, &reports(works))
+        {
+            self.config = Arc::new(plain);
+        }
+    }
+
     /// Withdraws the leader's leave to build again if a machine has come back since that was given.
     pub(super) fn review_rebuild(&mut self, membership: &Membership, now: Duration) {
         let mut able = membership.fresh(now, self.config.lull()).filter(|it| !membership.cannot_run_ranks(it, now));
@@ -46,11 +56,14 @@ impl Attempt {
         directive: &mut Directive,
     ) -> Result<Phase, Turn> {
         let (config, reports) = (&*self.config, reports(works));
-        let is_spent = matches!(lack, Lack::Accepted(_)) && !word::accepts_loss(config, &reports);
-        let lack = if is_spent { Lack::Gone } else { lack };
         let unlisted = recovery::refuse_short_list(config, &reports, &why);
+        // An only copy may be out of sight, on storage that a host has not mounted.
+        let is_proven = !matches!(lack, Lack::Away) && reports.iter().all(|report| report.standing.record.is_some());
         // The user may still go back to the P of the commit.
-        let can_rebuild = commit.processes == config.processes && config.can_rebuild(directive) && unlisted.is_none();
+        let can_rebuild = commit.processes == config.processes
+            && config.can_rebuild(directive)
+            && unlisted.is_none()
+            && (config.has_second_copies() || is_proven);
         // A new build keeps the recap, which an older commit may lack.
         let keeps_more = directive.has_stored_recap && config.rebuild.serves();
         match lack {

@@ -32,7 +32,12 @@ impl Config {
             Rebuild::WithRecap => directive.has_stored_recap || directive.experience.proven_budget_bytes > 0,
         };
         let has_leave = directive.stake.results != Results::Resized || self.accept_loss;
-        is_allowed && has_leave && self.machines() > 1 && !self.shared_storage
+        // Ranks keep a recap only beside second copies.
+        is_allowed && has_leave && (self.has_second_copies() || self.rebuild == Rebuild::IfQuick)
+    }
+
+    pub(super) fn has_second_copies(&self) -> bool {
+        self.machines() > 1 && !self.shared_storage
     }
 
     /// What to add to the loss of a commit of so many processes, in a job that does not build again.
@@ -43,7 +48,7 @@ impl Config {
         let launch = format!(
             ". Any grown steps and any client's build are still stored, and a launch with -n {processes} and --points"
         );
-        let may_rebuild = self.machines() > 1 && !self.shared_storage;
+        let may_rebuild = self.has_second_copies();
         match (directive.stake.results == Results::Resized, directive.has_stored_recap && may_rebuild) {
             (false, false) if may_rebuild && self.has_clients && self.rebuild == Rebuild::Always => UNKNOWN.into(),
             (false, true) if directive.stake.has_served || !self.rebuild.serves() => {

@@ -1,10 +1,11 @@
 //! Combines what the members say of their ranks.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use crate::bounds::MAX_SHOWN_WAITS;
 use crate::message::{Directive, Report, Work};
+use crate::name_a_few;
 use crate::{Config, Error, ErrorKind, Layout, Outcome, Progress, Totals};
 
 pub fn update_progress(directive: &mut Directive, works: &[(&Report, &Work)]) {
@@ -45,6 +46,27 @@ pub fn router_places(layout: &Layout, works: &[(&Report, &Work)]) -> Arc<Vec<u16
     Arc::new(if router_places.iter().all(|place| *place == 0) { Vec::new() } else { router_places })
 }
 
+/// The members whose launchers write to one log, in order.
+pub fn sharers_of_log(works: &[(&Report, &Work)]) -> impl Iterator<Item = u16> {
+    works.iter().filter(|(report, _)| report.means.shares_log).map(|(report, _)| report.from.machine)
+}
+
+/// What to say if files of finished steps lie only on disks that none of the `present` machines has.
+pub fn name_lost_files(works: &[(&Report, &Work)], present: &[&Report]) -> Option<String> {
+    let reports = works.iter().map(|(report, _)| *report).chain(present.iter().copied());
+    let disks = BTreeSet::from_iter(reports.map(|report| report.means.disk));
+    let lacking = works.iter().flat_map(|(_, work)| &work.crew.lacking_files);
+    let lost = Vec::from_iter(lacking.filter(|file| !disks.contains(&file.disk)));
+    (!lost.is_empty()).then(|| {
+        format!(
+            "the job has finished, but files that it wrote are missing, such as {}. They lie on the own disk of a host \
+             that has been lost or has left, and a finished `write` is not repeated. Fetch them from that disk, or give \
+             --accept-loss to do without them",
+            name_a_few(&lost, |file| String::from_utf8_lossy(&file.path).into())
+        )
+    })
+}
+
 pub fn outcome(config: &Config, works: &[(&Report, &Work)], restarts: u32, resumed_from_round: u64) -> Box<Outcome> {
     let crews = || works.iter().map(|(_, work)| &work.crew);
     let Totals { max, median, sum, .. } =
@@ -54,7 +76,7 @@ pub fn outcome(config: &Config, works: &[(&Report, &Work)], restarts: u32, resum
         result: crews().find_map(|crew| crew.result.as_deref().cloned()),
         intake: crews().find_map(|crew| crew.intake),
         machines: config.machines(),
-        first_machine: works.iter().map(|(report, _)| report.from.machine).min().unwrap_or(0),
+        first_machine: sharers_of_log(works).next(),
         max,
         median,
         sum,

@@ -64,6 +64,8 @@ pub struct Directive {
     pub phase: Phase,
     /// Of that attempt, or else of the last.
     pub roles: crate::Roles,
+    /// Its two lowest members among those that share a log.
+    pub speakers: Vec<u16>,
     /// What hosts with no history of their own tell clients.
     pub served_run: Option<crate::Run>,
     /// As the desk has reported them.

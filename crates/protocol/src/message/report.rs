@@ -356,6 +356,8 @@ pub struct CrewState {
     /// The solver passes no safe point twice, so each commit is progress.
     pub has_steps: bool,
     pub cut_digests: CutDigests,
+    /// Some of the files that its ranks have written on other hosts, and that this one lacks.
+    pub lacking_files: Vec<hashferry_control::WrittenFile>,
     /// A rank that has ended, and whether by its own doing.
     pub dead: Option<(Culprit, bool)>,
     /// A rank that is suspended, or else one that a disk holds up, and for how long.

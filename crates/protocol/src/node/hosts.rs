@@ -17,6 +17,11 @@ impl Node {
         &self.list
     }
 
+    /// This launch has seen the job at round 0, as whoever started this agent knows.
+    pub fn recall_start(&mut self, has_seen_start: bool) {
+        self.member.report.experience.has_seen_start = has_seen_start;
+    }
+
     /// That of the directive.
     pub fn config(&self) -> &Config {
         &self.config

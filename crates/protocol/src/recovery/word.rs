@@ -1,7 +1,8 @@
 //! The user's word, where the folders cannot show that no others have gone on without them.
 //!
 //! Without most of the votes, `--take-over` and `--accept-loss` count only with the *token* that a refusal has printed. It
-//! names the folders that are here and their last commit. So it is of no use to the other folders, nor after the next commit.
+//! names the folders that are here and their newest record. So it is of no use to the other folders, nor once an attempt has
+//! gone on by it.
 
 use hashferry_control::wire;
 
@@ -26,17 +27,12 @@ impl Token {
         let kept = census.folders.iter().filter(|(_, worth)| *worth != Worth::Blank);
         let mut folders = Vec::from_iter(kept.map(|(folder, worth)| (name(folder), *worth == Worth::Copy)));
         folders.sort_unstable();
-        let tenure = census.newest.tenure;
-        let digest = blake3::hash(&wire::encode(&(tenure.run, tenure.history(Some(census.record)), folders)));
+        let digest = blake3::hash(&wire::encode(&(census.record, folders)));
         Self(digest.to_hex()[..8].into())
     }
 
     pub fn is_given(&self, config: &Config) -> bool {
-        #[cfg(test)]
-        if config.token.as_deref() == Some(TOKEN_AS_ASKED) {
-            return true;
-        }
-        config.token.as_ref() == Some(&self.0) || Mutation::SkipToken.is_active()
+        config.token.as_ref() == Some(&self.0) || is_as_asked(config) || Mutation::SkipToken.is_active()
     }
 
     /// How to give it with `--take-over`. Ranks that another launcher has started have no command line of ours.
@@ -56,8 +52,20 @@ impl Token {
     }
 }
 
-/// Whether the job may go back past a commit that lacks ranks. A token limits that leave to the commit which it was given for.
-pub fn accepts_loss(config: &Config, reports: &[&Report]) -> bool {
-    let is_for_this = || Census::take(config, reports).is_none_or(|census| Token::of(config, &census).is_given(config));
-    config.accept_loss && (config.token.is_none() || is_for_this())
+/// The launch without `--take-over` and `--accept-loss`, if their token is not for these folders and their record.
+pub fn without_spent_word(config: &Config, reports: &[&Report]) -> Option<Config> {
+    let is_for_these = || Census::take(config, reports).is_some_and(|it| Token::of(config, &it).is_given(config));
+    let is_spent =
+        (config.take_over || config.accept_loss) && config.token.is_some() && !is_as_asked(config) && !is_for_these();
+    is_spent.then(|| Config { take_over: false, accept_loss: false, ..config.clone() })
+}
+
+#[cfg(test)]
+fn is_as_asked(config: &Config) -> bool {
+    config.token.as_deref() == Some(TOKEN_AS_ASKED)
+}
+
+#[cfg(not(test))]
+const fn is_as_asked(_: &Config) -> bool {
+    false
 }

@@ -69,7 +69,9 @@ impl World {
 
     /// Judges the first word that an attempt builds again, which is its leader's.
     pub fn check_rebuild(&mut self, leader: u16, epoch: Epoch) -> Checked {
-        if self.config.rebuild == Rebuild::Never || self.config.shared_storage {
+        if self.config.rebuild == Rebuild::Never
+            || (self.config.shared_storage && self.config.rebuild != Rebuild::IfQuick)
+        {
             return Err(format!("{epoch:?} builds again, though it must keep its commit"));
         }
         if !self.absences.checked.insert(epoch) {

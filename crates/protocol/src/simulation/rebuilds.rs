@@ -242,6 +242,26 @@ fn the_users_leave_to_go_back_costs_nothing_that_a_new_build_keeps() {
     }
 }
 
+#[test]
+fn an_only_copy_is_built_again_if_it_is_proven_damaged_and_not_if_it_is_out_of_sight() {
+    let on_shared_storage = || {
+        running(3, |world| {
+            of_kind(Rebuild::IfQuick)(world);
+            world.config.shared_storage = true;
+        })
+    };
+    let mut world = on_shared_storage();
+    world.kill(1);
+    world.files.lock().unwrap().ruin(&folder_of(1).join("data").to_string_lossy());
+    world.boot(1);
+    assert!(world.verdict().unwrap().is_ok() && world.was_told(BUILDS_AGAIN));
+
+    let mut world = on_shared_storage();
+    world.destroy(1);
+    world.boot(1);
+    world.fail(ErrorKind::Failed, &["cannot be recovered", "mounted"]);
+}
+
 /// A stopped job is launched on most of its hosts, and then on all. No disk is harmed.
 fn run_shorter_list(seed: u64) -> Checked {
     let mut rng = Rng::with_seed(seed);

@@ -104,7 +104,9 @@ fn is_replaced_by_a_spare(machine: usize, machines: usize) {
         let word = refused.asked_option();
         (0..2).for_each(|machine| cluster.boot(machine, &word));
     }
-    Log(&(log + &cluster.assert_unharmed())).assert_blames_only(&culprit);
+    log += &cluster.assert_unharmed();
+    Log(&log).assert_no_commit_is_lost();
+    Log(&log).assert_blames_only(&culprit);
 }
 
 #[test]

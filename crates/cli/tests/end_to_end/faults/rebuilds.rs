@@ -122,6 +122,19 @@ fn a_short_job_with_no_points_does_all_of_its_work_again() {
     }
 }
 
+#[test]
+fn so_does_one_whose_only_copy_is_cut_short_when_no_rank_has_the_bytes() {
+    let scratch = super::scratch();
+    let mut run = super::start_load(&scratch, "--dir state");
+    let rank = run.rank(1);
+    run.launcher().signal(Signal::STOP);
+    super::damage(&scratch, "state/machine-0", "data-", Vec::clear);
+    rank.signal(Signal::KILL);
+    run.launcher().signal(Signal::CONT);
+    let right = result_bits(&scratch.run(super::LOAD).json());
+    assert_eq!(result_bits(&run.finish().expect(0, &[BUILDS_AGAIN]).json()), right);
+}
+
 impl Cluster {
     fn boot_all(&mut self, options: &str) {
         (0..self.runs.len()).for_each(|machine| self.boot(machine, options));

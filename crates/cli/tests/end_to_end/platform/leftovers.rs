@@ -147,6 +147,9 @@ fn a_backup_that_lands_beside_the_folders_of_another_order_is_not_passed_over() 
         job.shell("rm disk-*/*/held-by*; for k in 1 2 3; do cp -a disk-$k backup-$k; done");
         commit(job.start_hosts(&[2, 3, 1], own_disk));
         job.shell("for k in 1 2 3; do cp -a backup-$k/. disk-$k; done");
+        if order[0] == 1 && job.scratch.path("disk-1").metadata().unwrap().created().is_ok() {
+            job.shell("chmod -R go-w disk-*");
+        }
         let refusals = job.start_hosts(&order, own_disk).into_iter().map(Running::finish);
         refusals.for_each(|host| _ = host.expect(2, &["to go back to a backup, move the later ones away"]));
         for (machine, host) in order.into_iter().enumerate() {

@@ -78,3 +78,16 @@ fn known_issue_all_hosts_of_a_longer_first_list_may_lose_their_folders() {
     world.boot_all();
     world.pass(5 * TIMEOUT).unwrap();
 }
+
+#[test]
+#[should_panic = "reported"]
+fn known_issue_a_first_host_may_go_back_to_a_snapshot_from_before_the_joins() {
+    let mut world = running(1, 1, EACH_ROUND);
+    let snapshot = world.back_up(0);
+    grow(&mut world, 3);
+    world.hosts().for_each(|host| world.lose_power(host));
+    world.destroy(0);
+    world.put_in(0, &snapshot);
+    world.boot(0);
+    world.pass(5 * TIMEOUT).unwrap();
+}

@@ -5,7 +5,7 @@ use fastrand::Rng;
 use crate::mutation::{Mutation, plant};
 use crate::simulation::rules::stopped;
 use crate::simulation::schedules::assert_pass;
-use crate::simulation::world::{Checked, TIMEOUT, World};
+use crate::simulation::world::{Checked, TIMEOUT, World, folder_of};
 use crate::{ErrorKind, Pace};
 
 fn token_in(message: &str) -> Option<String> {
@@ -84,6 +84,35 @@ fn a_token_gives_up_only_the_commit_that_it_was_printed_for() {
         assert_eq!(world.launch_without(&[]), Ok(None));
     }
     assert_ne!(tokens[0], tokens[1]);
+}
+
+#[test]
+fn a_spent_token_is_no_bare_option() {
+    let with_spent_token = |machines| {
+        stopped(machines, |world| {
+            (world.config.token, world.config.max_restarts) = (Some("0badc0de".into()), 3);
+            (world.config.take_over, world.config.accept_loss) = (true, true);
+        })
+    };
+    with_spent_token(3).refuse(&[1, 2], ErrorKind::Resumable, &["give --take-over"]);
+    let mut world = with_spent_token(1);
+    world.files.lock().unwrap().ruin(&folder_of(0).join("ledger").to_string_lossy());
+    world.refuse(&[0], ErrorKind::Failed, &["cannot be recovered"]);
+}
+
+/// The folder that was vouched for has no part in any later commit, so it still has the one that the token was for.
+#[test]
+fn a_token_is_spent_before_the_next_commit() {
+    let mut world = World::new(1, 3, 1, Pace::EveryRounds(1));
+    (world.config.token, world.work_time) = (None, TIMEOUT);
+    world.launch_without(&[]).unwrap();
+    let refusal = world.launch_without(&[1, 2]).unwrap().unwrap();
+    (world.config.accept_loss, world.config.token) = (true, token_in(&refusal));
+    [1, 2].into_iter().for_each(|machine| world.destroy(machine));
+    world.start(&[0, 1, 2]);
+    world.lose_power(0);
+    world.commit_more(2);
+    assert!(world.launch_without(&[1, 2]).unwrap().is_some());
 }
 
 #[test]
