@@ -179,7 +179,11 @@ impl Stage<'_> {
                 let finished = self.run.take().unwrap().finish();
                 self.earlier_logs += &finished.stderr;
                 let has_stopped = matches!(finished.status, Some(0 | 75));
-                assert!(has_stopped || self.asks_for_word(&finished.stderr), "{}", self.earlier_logs);
+                assert!(
+                    has_stopped || (finished.status == Some(1) && self.asks_for_word(&finished.stderr)),
+                    "{}",
+                    self.earlier_logs
+                );
                 self.launch();
             }
             Fault::PauseRank(_, length) | Fault::PauseAgent(_, length) | Fault::PauseMachine(_, length) => {
