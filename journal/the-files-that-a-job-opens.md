@@ -4,6 +4,8 @@
 Three rounds of fixes did not make it whole, and a solver that called `open("params")` was not checked at all. That entry had ruled out watching opens, because it "takes root on Linux 4.18".
 That is true of fanotify. A seccomp filter with `ptrace` needs no root.
 
+This entry describes 0.3.0. The tracer now records [the kernel's answers](the-kernels-answers.md).
+
 ## The design
 
 `hashferry watch` starts a tracer beside itself, sets the filter, and becomes the solver. `run` starts its ranks so, and under `mpirun` the user does. The tracer stops a rank at each call that takes a path, looks at the file,

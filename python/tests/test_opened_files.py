@@ -561,6 +561,15 @@ def test_a_name_that_passes_for_a_signal_is_checked() -> None:
 
 
 @known_issue
+def test_a_listing_of_a_sticky_folder_is_checked() -> None:
+    shell("chmod +t case")
+    prepare("len(os.listdir('case'))")
+    finish()
+    shell("cp deck case")
+    expect(2)
+
+
+@known_issue
 def test_a_listed_folder_of_results_may_gain_a_plot() -> None:
     prepare("os.listdir('case'), open('case/result', 'w')")
     finish()

@@ -82,6 +82,26 @@ def test_so_it_is_after_a_stop_by_a_signal() -> None:
     expect_refusal(then="world.steps(2000, lambda _: None)")
 
 
+def test_so_it_is_if_only_another_host_reads_it() -> None:
+    stop("--machines=2")
+    edit()
+    expect_refusal("--machines=2", then="is_last or open('table').read(); is_last = False")
+
+
+def test_so_it_is_if_the_job_first_adds_to_it() -> None:
+    stop()
+    edit()
+    expect_refusal(then="is_last and open('table', 'a').write('1')")
+
+
+def test_so_it_is_among_many_files() -> None:
+    stop()
+    many = "[open(str(name), 'w').close() for name in range(4100)]"
+    stop(then=f"({many}, write(b'1'), {FAIL}) if is_last else time.sleep(100)")
+    edit()
+    expect_refusal()
+
+
 def test_an_output_may_be_edited() -> None:
     stop()
     edit()
