@@ -402,7 +402,9 @@ impl<A: Algebra> Propagator<A> {
         let fades = !keeps_faint_terms(gain.unwrap_or(1.0).max(self.state.afresh.whole_gain));
         let fades_under = f64::from(fades) * NEGLIGIBLE_IN_BUILD * self.threshold.least().min(self.circuit.unit());
         let gauge = Gauge::new(&self.circuit, &self.algebra)?;
-        if !std::mem::replace(&mut self.state.afresh.has_shed_code, true) {
+        // Shedding takes as long as a tiny propagation, so only a rank that has come near its budget does it each time.
+        let is_tight = world.budget().peak_bytes() > world.budget().limit_bytes() / 8 * 7;
+        if !std::mem::replace(&mut self.state.afresh.has_shed_code, true) || is_tight {
             world.budget().shed_finished_code();
         }
         while !self.state.afresh.has_too_many_pairs() {

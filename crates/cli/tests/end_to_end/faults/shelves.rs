@@ -61,6 +61,16 @@ fn read_bytes(run: &mut Running) -> u64 {
     run.ranks(0..2).into_iter().chain([run.launcher()]).map(of_one).sum()
 }
 
+/// What is read for every answer. It is the least of several, since what is now and then read from `/proc` counts too.
+fn bytes_read_for(run: &mut Running, answer: &Value) -> u64 {
+    let of_one = |_| {
+        let bytes_before = read_bytes(run);
+        assert_eq!(ask(run), *answer);
+        read_bytes(run) - bytes_before
+    };
+    (0..5).map(of_one).min().unwrap()
+}
+
 fn data_files(folder: PathBuf) -> Vec<PathBuf> {
     let paths = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
     paths.filter(|path| path.file_name().unwrap().as_encoded_bytes().starts_with(b"data-")).collect()
@@ -78,9 +88,7 @@ fn an_evaluation_reads_the_disk_only_under_the_budget_that_plan_names() {
     let [least, ample] = ["peak_rss_bytes", "ample_budget_bytes"].map(|field| planned(&scratch, "-n 2", field));
     let [all, part, none] = [least, least.midpoint(ample), ample].map(|budget_bytes| {
         let (mut run, answer) = serve(&scratch, &format!("-n 2 --json --memory {budget_bytes}"));
-        let bytes_before = read_bytes(&mut run);
-        assert_eq!(ask(&mut run), answer);
-        let bytes = read_bytes(&mut run) - bytes_before;
+        let bytes = bytes_read_for(&mut run, &answer);
         let result: Value = serde_json::from_str(run.finish().expect(0, &[]).stdout.lines().last().unwrap()).unwrap();
         assert!(result["exact_peak_rss_bytes"]["max"].as_u64().unwrap() <= budget_bytes, "{budget_bytes}: {result}");
         (answer, bytes)
@@ -98,8 +106,8 @@ fn a_folder_in_memory_keeps_all_in_memory_and_plan_says_so() {
     let with_disk_bytes = planned(&scratch, "-n 2", "peak_rss_bytes");
     scratch.run(&format!("solve job.json --count count {options} --memory {with_disk_bytes}")).expect(3, &["not fit"]);
     let (mut run, answer) = serve(&scratch, &tight(&scratch, &options));
-    let bytes_before = read_bytes(&mut run);
-    assert!(ask(&mut run) == answer && read_bytes(&mut run) - bytes_before < 64 << 10);
+    let bytes = bytes_read_for(&mut run, &answer);
+    assert!(bytes < 64 << 10, "an answer reads {bytes} bytes");
 }
 
 #[test]
