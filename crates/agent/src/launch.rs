@@ -59,6 +59,8 @@ pub struct Launch {
     pub arrangement: Arrangement,
     /// What has become of the list of hosts. [`settle_hosts`](crate::settle_hosts) sets this and the next.
     pub changes: Arc<Changes>,
+    /// A scheduler has chosen the hosts, so no others may be had.
+    pub is_allotted: bool,
     /// Other hosts' launchers write to the same log, as under `mpirun`.
     pub shares_log: bool,
     /// This host has just been given its place.
@@ -134,6 +136,7 @@ impl Launch {
             placement: Placement::OneMachine,
             arrangement: Arrangement::default(),
             changes: Arc::default(),
+            is_allotted: false,
             shares_log: false,
             is_joiner: false,
             shared_storage: false,

@@ -322,9 +322,11 @@ impl Site {
         })
     }
 
-    /// Listens on the chosen interfaces too, if there are other agents. Where firewalls know its port, it takes that.
+    /// Listens on the chosen interfaces too, if there are other agents or may be. Where firewalls know its port, it takes that.
     pub fn open_fabric(&self, listeners: &[TcpListener]) -> io::Result<(Fabric, Vec<TcpListener>)> {
-        let Some(first) = listeners.first().filter(|_| self.hosts.len() > 1) else { return Ok(Default::default()) };
+        let Some(first) = listeners.first().filter(|_| self.hosts.len() > 1 || self.usual_port().is_some()) else {
+            return Ok(Default::default());
+        };
         let port = if self.usual_port().is_some() { first.local_addr()?.port() } else { 0 };
         Fabric::open(&self.launch.interfaces, port, listeners)
     }

@@ -78,6 +78,7 @@ impl Launcher {
             take_over: commits.take_over.is_some(),
             token: token(commits)?,
             resize: commits.resize,
+            is_allotted: cluster.is_allotted(),
             shares_log: cluster.shares_log(),
             trace: options.trace.clone(),
             entrance: cluster.is_served.then(|| cluster.entrance()).transpose()?,

@@ -1,14 +1,16 @@
 //! A job's hosts, which may change while it runs.
 //!
 //! Votes belong to folders, and the list only says whom to call. So no promise rests on the agents having the same one.
-//! They pass it on, and the latest wins.
+//! They pass it on. The one that the job has used last wins, or else the most edited.
 
 use std::sync::Arc;
 
 use hashferry_control::wire;
+use hashferry_store::Epoch;
 use serde::{Deserialize, Serialize};
 
 use crate::bounds::FORMER_LISTS;
+use crate::mutation::Mutation;
 use crate::{Arrangement, Config, Error, ErrorKind};
 
 /// Hosts that join a list with racks count as one more rack.
@@ -30,6 +32,17 @@ pub struct Changes {
     pub candidates: Vec<Candidate>,
     /// The digests of the lists before this one.
     pub former: Vec<u64>,
+}
+
+/// How lately an agent knows its list, or one that led to it, to have been the job's. A folder may keep a list that the job has
+/// left behind, or that of another run.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LastUse {
+    pub run: Option<Epoch>,
+    /// That of an attempt.
+    pub counter: u64,
+    /// The agent has itself had a part in the run.
+    pub is_running: bool,
 }
 
 /// A host that is to make the list longer, once it has caught up.
@@ -123,7 +136,23 @@ impl HostList {
         self.has_been(other.digest()) || other.changes.former.iter().any(|digest| self.has_been(*digest))
     }
 
-    /// The longer one always wins, since a commit may count its added hosts.
+    /// Whether an agent with the `other` list is to take this one.
+    pub fn displaces(&self, own_use: Option<LastUse>, other: &Self, other_use: Option<LastUse>) -> bool {
+        let Some((own, theirs)) = own_use.zip(other_use).filter(|_| !Mutation::HeedStaleList.is_active()) else {
+            return self.supersedes(other);
+        };
+        let is_later = match own.run.zip(theirs.run) {
+            // Epochs of two runs say nothing. On one list, the rules for strangers can tell the user.
+            Some((one, another)) if one != another => {
+                (own.is_running, self.edition() == 0) > (theirs.is_running, other.edition() == 0)
+            }
+            _ if own.counter != theirs.counter => own.counter > theirs.counter,
+            _ => self.supersedes(other),
+        };
+        is_later && self.mark() != other.mark() && self.is_related_to(other)
+    }
+
+    /// Among lists that were last used together, the longer one wins, since a commit may count its added hosts.
     pub fn supersedes(&self, other: &Self) -> bool {
         let age = |list: &Self| (list.names.len(), list.changes.count, list.edition());
         age(self) > age(other) && self.is_related_to(other)

@@ -92,7 +92,7 @@ pub use common::{Common, Pool};
 pub use config::{Arrangement, Config, Pace, Rebuild};
 use config::{NO_MAJORITY, name_a_few};
 pub use entry::{CodeKind, Digest, Entry, Name};
-pub use host_list::{Application, Changes, Decision, HostList, Role};
+pub use host_list::{Application, Changes, Decision, HostList, LastUse, Role};
 pub use layout::{Layout, neighbours};
 pub use mending::{Mending, OnlyCopy};
 pub use message::{

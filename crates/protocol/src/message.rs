@@ -49,7 +49,7 @@ pub enum Gossip {
     /// A directive without its phase, which is that of the last one on the same link. See [`LastPhase`](crate::LastPhase).
     Abridged(Arc<Directive>),
     /// Flooded when it changes, and sent to an agent that speaks under another.
-    Hosts(Arc<HostList>),
+    Hosts(Arc<HostList>, Option<crate::LastUse>),
 }
 
 /// How a launch ends.

@@ -83,6 +83,8 @@ pub enum Mutation {
     TrustAnyStorage,
     /// Resize from the commit, whatever an earlier resize has saved beside it.
     DropEarlierResize,
+    /// Take the most edited list of hosts, though the job has left it behind.
+    HeedStaleList,
     /// One of the store's.
     #[cfg(test)]
     Store(StoreMutation),

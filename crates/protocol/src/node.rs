@@ -30,6 +30,8 @@ pub struct Node {
     /// The edition that `config` is of, and how many of its candidates that counts. It follows the directive.
     configured: (u64, u16),
     /// By name, each with when it was last made.
+    /// What others have shown of that list, by their directives or along with it.
+    heard_use: Option<crate::LastUse>,
     applications: BTreeMap<String, (Application, Duration)>,
     me: Ident,
     member: Member,
@@ -78,6 +80,7 @@ impl Node {
         let wait = lone_host::why_wait(&config, &standing).map(|why| Event::LocalNotice(format!("waiting: {why}")));
         Self {
             configured: (list.edition(), 0),
+            heard_use: None,
             applications: BTreeMap::new(),
             member: Member::new(config.clone(), me, standing, setback),
             stocker: Stocker::default(),
@@ -412,13 +415,13 @@ impl Node {
             | Gossip::Ping(_)
             | Gossip::Echo(_)
             | Gossip::Abridged(_) => {}
-            Gossip::Hosts(list) => {
-                if self.hear_list(list, now) {
-                    self.actions.push(Action::Send(from, Gossip::Hosts(self.list.clone())));
+            Gossip::Hosts(list, last_use) => {
+                if self.hear_list(list, last_use, now) {
+                    self.actions.push(Action::Send(from, Gossip::Hosts(self.list.clone(), self.last_use())));
                 }
             }
             gossip if self.is_of_another_list(&gossip) => {
-                self.actions.push(Action::Send(from, Gossip::Hosts(self.list.clone())))
+                self.actions.push(Action::Send(from, Gossip::Hosts(self.list.clone(), self.last_use())))
             }
             Gossip::Coming => self.await_long_message(from, now),
             Gossip::Directive(directive)
@@ -546,6 +549,7 @@ impl Node {
     fn follow(&mut self, directive: Arc<Directive>, from: Option<u16>) {
         if directive.edition == self.member.report.edition {
             self.configure(directive.on_trial);
+            self.note_use(&directive);
         }
         let is_held = directive.is_running() && self.relays_late();
         for machine in self.links.clone().into_iter().filter(|machine| Some(*machine) != from && !is_held) {

@@ -345,7 +345,9 @@ pub fn check_same_job(config: &Config, reports: &[&Report], fingerprint: Option<
     let Some((record, stake)) = newest.and_then(|seat| Some((seat.record?, seat.tenure.stake))) else { return Ok(()) };
     // An earlier release did not note the P of a job that builds again.
     let processes = record.commit.map_or(stake.processes, |commit| commit.processes);
-    if ![0, config.processes].contains(&processes) && !config.resize {
+    // An agent that has run at this P shows that the launch may resize, whatever the leader's own command says.
+    let may_resize = config.resize || census::folders(reports).any(|folder| folder.seat.is_warm);
+    if ![0, config.processes].contains(&processes) && !may_resize {
         let asked = config.processes;
         return refuse(format!("holds a job of {processes} processes, not {asked}; give another --dir, or --resize"));
     }

@@ -217,6 +217,7 @@ impl<'a> Agent<'a> {
 
     /// Lets the protocol and the ranks' view act on each other until neither has more to say.
     fn step(&mut self, now: Duration) {
+        self.mesh.iter_mut().for_each(|mesh| mesh.last_use = self.node.last_use());
         if let Some(mesh) = self.mesh.as_mut().filter(|mesh| now >= mesh.next_tending) {
             mesh.tend(self.node.needed(), now);
         }
@@ -597,7 +598,7 @@ impl<'a> Agent<'a> {
                 self.attempt.iter_mut().for_each(|attempt| attempt.gauge.note_round_trip(trip, now))
             }
             Arrival::Gossip(from, gossip) => self.node.hear(from, gossip, now),
-            Arrival::Hosts(list) => _ = self.node.hear_list(list, now),
+            Arrival::Hosts(list, last_use) => _ = self.node.hear_list(list, last_use, now),
             Arrival::Gone(agent) => self.node.mourn(agent, now),
             Arrival::Bulk(greeting, stream) => match (greeting.purpose, &self.attempt) {
                 (Purpose::Ship(epoch), Some(Attempt { epoch: ours, copier, store: Some(store), .. }))

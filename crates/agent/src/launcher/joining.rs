@@ -36,8 +36,13 @@ pub fn settle_hosts(
             let list;
             (list, launch.is_joiner) = apply(&site, &hosts, application, stored, tell)?;
             hosts.machine = list.place_of(&name).expect("a list that places a host has its name");
+            // Whoever leads decides for the whole job, and nobody has asked this host to vouch for anything.
+            if launch.is_joiner && launch.token.is_none() {
+                (launch.accept_loss, launch.take_over) = (false, false);
+            }
             list
         }
+        None if is_list_meant(launch) => return Ok(None),
         None => {
             let given = HostList {
                 names: hosts.names.clone().into(),
@@ -63,6 +68,19 @@ pub fn settle_hosts(
     (launch.placement, launch.arrangement, launch.changes) =
         (Placement::Hosts(hosts), list.arrangement.clone(), list.changes.clone());
     Ok(Some(list))
+}
+
+/// Whether the given hosts are the user's choice for this launch, and not those of an old command.
+fn is_list_meant(launch: &Launch) -> bool {
+    let is_to_be_resized = || {
+        let _watch = DiskWatch::over_folder(launch);
+        launch
+            .dir
+            .as_deref()
+            .and_then(crate::committed_size)
+            .is_some_and(|(processes, _)| processes != launch.processes)
+    };
+    (launch.is_allotted && launch.shared_storage) || (launch.resize && is_to_be_resized())
 }
 
 /// No place should go to a name that does not lead here.

@@ -48,7 +48,7 @@ impl Topic {
             Gossip::Refusal(_) => Self::Refusal,
             Gossip::Ping(_) => Self::Ping,
             Gossip::Echo(_) => Self::Echo,
-            Gossip::Hosts(_) => Self::Hosts,
+            Gossip::Hosts(..) => Self::Hosts,
         }
     }
 }

@@ -33,7 +33,7 @@ pub enum Arrival {
     /// A connection for copies, or of a client.
     Bulk(Greeting, TcpStream),
     /// That of an agent which has another list of this job's hosts.
-    Hosts(Arc<HostList>),
+    Hosts(Arc<HostList>, Option<hashferry_protocol::LastUse>),
     /// A machine that knows the secret, but runs another job.
     Mismatch(u16),
     /// A message from this machine was damaged, and its link has been closed.
@@ -66,6 +66,7 @@ struct Peer {
 pub struct Mesh {
     config: Arc<Config>,
     list: Arc<HostList>,
+    pub last_use: Option<hashferry_protocol::LastUse>,
     endpoint: Arc<Endpoint>,
     registry: Registry,
     listeners: Vec<mio::net::TcpListener>,
@@ -121,6 +122,7 @@ impl Mesh {
             next_tending: Duration::ZERO,
             arrivals: Vec::new(),
             list: Arc::new(config.host_list()),
+            last_use: None,
             config,
             endpoint,
             registry,
@@ -359,8 +361,10 @@ impl Mesh {
             &mut Standing::Comparing(listed) => {
                 link.flush()?;
                 link.receive(now, &mut self.phases, |gossip, _| match gossip {
-                    Gossip::Hosts(list) if list.is_related_to(&self.list) => self.arrivals.push(Arrival::Hosts(list)),
-                    Gossip::Hosts(_) => self.arrivals.extend(listed.map(Arrival::Mismatch)),
+                    Gossip::Hosts(list, last_use) if list.is_related_to(&self.list) => {
+                        self.arrivals.push(Arrival::Hosts(list, last_use))
+                    }
+                    Gossip::Hosts(..) => self.arrivals.extend(listed.map(Arrival::Mismatch)),
                     _ => {}
                 })
             }
@@ -411,7 +415,7 @@ impl Mesh {
             self.arrivals.push(Arrival::Bulk(greeting, link.stream.into()));
         } else if greeting.terms == self.endpoint.terms && greeting.purpose == Purpose::Gossip && has_other_list {
             link.standing = Standing::Comparing(listed());
-            link.say_last(&Gossip::Hosts(self.list.clone()));
+            link.say_last(&Gossip::Hosts(self.list.clone(), self.last_use));
             self.links.insert(token, link);
         } else if greeting.terms != self.endpoint.terms
             || has_other_list

@@ -91,7 +91,13 @@ impl<'a> Cluster<'a> {
             return Err(usage(format!("--spares {spares} leaves none of the {machines} machine(s) to run the job")));
         }
         let machines = machines - spares;
-        if machines > processes {
+        // Hosts that have joined may outnumber the processes.
+        let has_run_so = |dir| {
+            let _watch = input::watch(dir, launch::timeout(self.options));
+            hashferry_agent::committed_size(dir)
+                .is_some_and(|(then, most)| then == processes && machines <= most.into())
+        };
+        if machines > processes && !self.options.commits.dir.as_deref().is_some_and(has_run_so) {
             return Err(usage(format!("-n {processes} leaves some of the {machines} machines without a process")));
         }
         Ok(())
@@ -115,9 +121,23 @@ impl<'a> Cluster<'a> {
         self.options.cluster.machines.map_or(self.hosts(), u32::from)
     }
 
-    /// A job on one host stays on loopback.
+    /// Whether others may call this host, even if it is the only one.
+    fn is_called(&self) -> bool {
+        let given = &self.options.cluster;
+        given.join.is_some()
+            || given.wait_for_hosts.is_some()
+            || (self.is_served && (!self.names.is_empty() || given.listen.is_some()))
+    }
+
+    /// Whether the hosts are those of a scheduler's allocation.
+    pub fn is_allotted(&self) -> bool {
+        self.node.is_some()
+    }
+
+    /// A job that stays on one host stays on loopback.
     pub fn interfaces(&self) -> Vec<String> {
-        self.options.cluster.interface.iter().filter(|_| self.hosts() > 1).map(|name| name.trim().to_owned()).collect()
+        let has_peers = self.hosts() > 1 || (self.is_called() && self.options.cluster.machines.is_none());
+        self.options.cluster.interface.iter().filter(|_| has_peers).map(|name| name.trim().to_owned()).collect()
     }
 
     /// Whether all hosts write to one log, so that most should keep quiet. One that joins has been started apart.
@@ -147,14 +167,10 @@ impl<'a> Cluster<'a> {
 
     pub fn placement(&self) -> Result<Placement> {
         self.check_is_not_left_out()?;
-        let (listen, is_named) = (self.options.cluster.listen, !self.names.is_empty());
-        let is_joining = self.options.cluster.join.is_some();
-        let is_called = is_joining
-            || self.options.cluster.wait_for_hosts.is_some()
-            || (self.is_served && (is_named || listen.is_some()));
+        let (listen, is_joining) = (self.options.cluster.listen, self.options.cluster.join.is_some());
         Ok(match self.options.cluster.machines {
             Some(count) => Placement::Machines { count, agent_command: launch::own_command(AGENT_ROLE) },
-            None if self.hosts() == 1 && !is_called => Placement::OneMachine,
+            None if self.hosts() == 1 && !self.is_called() => Placement::OneMachine,
             None => Placement::Hosts(Hosts {
                 secret: self.entrance()?.secret,
                 machine: if self.hosts() == 1 || is_joining { 0 } else { self.machine()? as u16 },

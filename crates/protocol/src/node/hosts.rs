@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use super::Node;
 use crate::bounds::{LONGEST_HOST_NAME, MOST_APPLICATIONS};
-use crate::host_list::{Application, Decision, HostList, Role};
-use crate::message::{Gossip, Phase};
+use crate::host_list::{Application, Decision, HostList, LastUse, Role};
+use crate::message::{Directive, Gossip, Phase};
 use crate::mutation::Mutation;
 use crate::recovery::lone_host;
 use crate::{Action, Config, Error, ErrorKind, Event, Pace};
@@ -80,11 +80,36 @@ impl Node {
         edition != self.member.report.edition && !Mutation::HeedAnyList.is_active()
     }
 
-    /// Takes a list if it is later than its own. Returns whether the sender needs this agent's.
-    pub fn hear_list(&mut self, list: Arc<HostList>, now: Duration) -> bool {
-        if !list.is_sound() || !list.supersedes(&self.list) {
-            return self.list.supersedes(&list);
+    /// `None` in an agent that has neither a commit nor news of an attempt. A folder has its list before any commit on it.
+    pub fn last_use(&self) -> Option<LastUse> {
+        let seat = self.standing().seats.first().filter(|seat| seat.has_history());
+        let own = seat.map(|seat| LastUse {
+            run: seat.settled_run(),
+            counter: seat.commit().map_or(0, |commit| commit.epoch.counter),
+            is_running: seat.is_warm,
+        });
+        match (own, self.heard_use) {
+            (Some(own), Some(heard)) if heard.run.is_none() || heard.run == own.run => {
+                Some(LastUse { counter: own.counter.max(heard.counter), ..own })
+            }
+            (own, heard) => own.or(heard),
         }
+    }
+
+    /// For a directive of this agent's list.
+    pub(super) fn note_use(&mut self, directive: &Directive) {
+        if let Some(epoch) = directive.epoch {
+            let counter = self.heard_use.map_or(0, |heard| heard.counter).max(epoch.counter);
+            self.heard_use = Some(LastUse { run: directive.run, counter, is_running: false });
+        }
+    }
+
+    /// Takes a list if it displaces its own. Returns whether the sender needs this agent's.
+    pub fn hear_list(&mut self, list: Arc<HostList>, last_use: Option<LastUse>, now: Duration) -> bool {
+        if !list.is_sound() || !list.displaces(last_use, &self.list, self.last_use()) {
+            return self.list.displaces(self.last_use(), &list, last_use);
+        }
+        self.heard_use = last_use.map(|heard| LastUse { is_running: false, ..heard }).or(self.heard_use);
         if self.take_list(list.clone()) {
             self.leader.iter_mut().for_each(|leader| leader.hear_list(list.clone(), self.serial + 1, now));
         }
@@ -93,7 +118,7 @@ impl Node {
 
     /// Returns whether this agent keeps its place. If not, it must never speak under that list.
     pub(super) fn take_list(&mut self, list: Arc<HostList>) -> bool {
-        self.flood(&Gossip::Hosts(list.clone()), None);
+        self.flood(&Gossip::Hosts(list.clone(), self.last_use()), None);
         let (place, name) = (self.me.machine, self.config.host(self.me.machine));
         if list.name(place).is_some_and(|listed| listed == name) {
             self.actions.extend(self.list.news_of(&list).into_iter().map(|news| Action::Tell(Event::Notice(news))));

@@ -83,15 +83,15 @@ impl World {
     pub fn hear(&mut self, host: u16, sender: u16, gossip: Gossip) {
         let place = self.place_of(sender);
         let (now, is_listed) = (self.now, self.host_at(host, place) == sender);
-        let senders_list = self.agent(sender).map(|agent| agent.node.host_list().clone());
+        let senders_list = self.agent(sender).map(|agent| (agent.node.host_list().clone(), agent.node.last_use()));
         let agent = self.agent(host).expect("it lives");
         let list = match gossip {
             gossip if is_listed => return agent.node.hear(place, gossip, now),
-            Gossip::Hosts(list) => Some(list),
+            Gossip::Hosts(list, last_use) => Some((list, last_use)),
             _ => senders_list,
         };
-        if list.is_some_and(|list| agent.node.hear_list(list, now)) {
-            let own = Gossip::Hosts(agent.node.host_list().clone());
+        if list.is_some_and(|(list, last_use)| agent.node.hear_list(list, last_use, now)) {
+            let own = Gossip::Hosts(agent.node.host_list().clone(), agent.node.last_use());
             if !self.cuts.contains(&(host, sender)) {
                 self.deliver(sender, Due::Gossip(host, own));
             }

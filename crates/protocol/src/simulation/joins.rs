@@ -1,6 +1,7 @@
 //! Hosts that join a running job: as more room, as spares, and in the places of lost ones.
 
 mod first_host;
+mod stale_lists;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -516,8 +517,11 @@ fn spoilt_lists_and_applications_do_not_break_an_agent() {
     assert!(world.pass_until(TIMEOUT, |world| world.agents[4].is_some()).unwrap());
     let (list, mut rng) = (world.agent(4).unwrap().node.host_list().clone(), Rng::with_seed(14));
     let application = Application { name: name_of(9), role: Role::InPlaceOf(name_of(2)) };
-    let frames =
-        [wire::encode(&Gossip::Hosts(list.clone())), wire::encode(&application), wire::encode(&Decision::Placed(list))];
+    let frames = [
+        wire::encode(&Gossip::Hosts(list.clone(), None)),
+        wire::encode(&application),
+        wire::encode(&Decision::Placed(list)),
+    ];
     let (config, mut taken) = (Arc::new(world.config_of(2)), 0);
     for _ in 0..20_000 {
         let mut frame = frames[rng.usize(..3)].clone();
@@ -526,11 +530,11 @@ fn spoilt_lists_and_applications_do_not_break_an_agent() {
             frame[place] = [rng.u8(..), rng.u8(..4), frame[place] ^ 1][rng.usize(..3)];
         }
         let mut node = Node::new(config.clone(), 1, Default::default(), None, Duration::ZERO);
-        if let Ok(gossip @ Gossip::Hosts(_)) = wire::receive(&frame[..]) {
+        if let Ok(gossip @ Gossip::Hosts(..)) = wire::receive(&frame[..]) {
             node.hear(0, gossip, Duration::ZERO);
         }
         if let Ok(Decision::Placed(list)) = wire::receive(&frame[..]) {
-            node.hear_list(list, Duration::ZERO);
+            node.hear_list(list, None, Duration::ZERO);
         }
         if let Ok(application) = wire::receive(&frame[..]) {
             node.apply(application, Duration::ZERO);

@@ -43,7 +43,10 @@ impl Agent<'_> {
         let site = &mut self.fixtures.site;
         site.take_list(list, site.machine);
         self.endpoint.directory.rename(site.hosts.clone());
-        self.mesh.iter_mut().for_each(|mesh| mesh.take_list(list.clone()));
+        self.mesh.iter_mut().for_each(|mesh| {
+            mesh.take_list(list.clone());
+            mesh.last_use = self.node.last_use();
+        });
         self.disk_thread.note_hosts(site);
         self.drain_listener = self.drain_listener.take().or_else(|| DrainListener::open(site));
         self.tell_clients_of_hosts();

@@ -17,6 +17,7 @@ mod joins;
 mod keyed_lines;
 mod large_results;
 mod late_checks;
+mod lists;
 mod loans;
 mod local_saves;
 mod log;
