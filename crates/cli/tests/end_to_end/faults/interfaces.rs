@@ -62,6 +62,26 @@ fn frames_and_copies_take_all_the_chosen_interfaces_and_no_other() {
 }
 
 #[test]
+fn so_do_those_of_a_first_host_that_began_alone() {
+    let scratch = scratch();
+    let Some(network) = hosts(&scratch) else { return };
+    let start = |host: &str, arguments: &str| {
+        let enter = format!("set -- nsenter --net=/run/netns/{host} \"$@\"");
+        network.start_after(&format!("export HASHFERRY_SECRET='a secret of the tests'; {enter}"), arguments)
+    };
+    let solve = "solve ising-ring.json -n 4 --serve --hosts 192.0.2.1 --interface fast0";
+    scratch.run("init --dir disk-a").expect(0, &[]);
+    let _first = start("a", &format!("{solve} --dir disk-a"));
+    let mut joiner = start("b", &format!("{solve} --dir disk-b --join=192.0.2.2"));
+    super::wait_for_attempt(&mut joiner, 1);
+    let mut client = start("a", "ask ising-ring.json --hosts 192.0.2.1 --timeout 3min");
+    client.next_json();
+    super::rebuilds::ask(&mut client, r#"{"build": [0.7, 0.6]}"#);
+    let sent @ [_, fast0, unused] = sent_bytes(&network);
+    assert!(fast0 > unused + 4096, "{sent:?}");
+}
+
+#[test]
 fn a_host_that_chooses_none_is_reached_by_its_name() {
     let scratch = scratch();
     let Some(network) = hosts(&scratch) else { return };

@@ -3,7 +3,7 @@
 use rustix::process::Signal;
 
 use super::rebuilds::{POINT, ask};
-use super::wait_for_attempt;
+use super::{TIMEOUT, kill_everything, wait_for_attempt};
 use crate::support::{Port, Running, Scratch};
 
 #[test]
@@ -32,4 +32,29 @@ fn the_present_hosts_may_outnumber_the_processes_and_a_resize_takes_the_list_tha
     answer_and_stop(hosts);
     answer_and_stop(start_on(3, "-n 2"));
     assert!(!answer_and_stop(start_on(2, "-n 4 --resize")).contains("127.0.1.3"));
+}
+
+#[test]
+fn a_job_on_shared_storage_goes_on_with_the_nodes_that_its_scheduler_gives_it() {
+    let (scratch, port) = (Scratch::new(), Port::claim());
+    scratch.write("secret", "a secret of the tests");
+    let solve = format!(
+        "solve ising-ring.json -n 3 --serve --port {port} --secret-file secret {TIMEOUT} --dir state --shared-storage"
+    );
+    let task = |node: usize| {
+        let step = format!(
+            "export SLURM_STEP_NODELIST='127.0.1.[1-3]' SLURM_STEP_NUM_TASKS=3 SLURM_PROCID={node} SLURM_NODEID={node}"
+        );
+        Running::start(&mut scratch.command_after(&step, &solve))
+    };
+    let [mut first, second, third] = [0, 1, 2].map(task);
+    first.wait_for_log("serving clients");
+    kill_everything(third);
+    let mut joiner = scratch.start(&format!("{solve} --hosts 127.0.1.1 --join=127.0.1.4 --in-place-of 127.0.1.3"));
+    wait_for_attempt(&mut joiner, 1);
+    first.launcher().signal(Signal::TERM);
+    [first, second, joiner].into_iter().for_each(|host| drop(host.finish().expect(75, &[])));
+
+    let [_first, _second, mut third] = [0, 1, 2].map(task);
+    third.rank(2);
 }

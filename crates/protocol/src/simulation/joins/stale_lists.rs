@@ -63,3 +63,19 @@ fn heeding_a_stale_list_is_caught() {
     plant(None);
     assert_eq!(caught, 10);
 }
+
+#[test]
+fn a_replacement_that_leads_a_resize_need_not_have_asked_for_it() {
+    let mut world = running(1, 3, EACH_ROUND);
+    world.black_out();
+    (world.config.processes, world.config.resize, world.work_time) = (15, true, 20 * TIMEOUT);
+    world.start(&[0, 1, 2]);
+    world.config.resize = false;
+    world.destroy(0);
+    let heir = world.join(Role::InPlaceOf("host0".into()));
+    assert!(world.pass_until(100 * TIMEOUT, |world| world.is_seated(heir)).unwrap());
+    let committed = world.agent(heir).unwrap().node.standing().record.and_then(|record| record.commit);
+    assert_eq!(committed.map(|commit| commit.processes), Some(12));
+    world.kill(1);
+    world.succeed_on(&[heir, 2]);
+}
