@@ -50,5 +50,5 @@ would double the time, and the named `ising` jobs' known answers have the slope 
 - A probe can be too small to see the gap, and still not so small that the accuracy is `unknown`. One left a slope off by 0.42 as `estimated`, with an error of 3.5. Calling every such error unknown would have warned in ordinary jobs that are silent today.
   So the build's angles are searched for a coincidence, and only then must the probe show the slopes right. That takes one pass over the gates, and 32 KiB.
 
-Of 216 runs from nine families with cancelling starts, these two left three silent that were off by over 0.02, all at cut-offs of 1e-3 and 1e-4. Each was within its `gradient_error`. The search compares angles to 1e-4, so it can miss a point that is only near such a one.
+Of 240 runs from ten families with cancelling starts, these two left three silent that were off by over 0.02, all at cut-offs of 1e-3 and 1e-4. Each was within its `gradient_error`. The search compares angles to 1e-4, so it can miss a point that is only near such a one.
 The 120 runs of five ordinary families have the warnings that they had.

@@ -118,6 +118,7 @@ pub fn all_or_fail<T>(world: &mut World, what: &'static str, work: impl FnOnce(&
 pub fn release_all_scratch(world: &mut World) {
     world.release_scratch();
     world.rounds.links.release_frames();
+    world.layers.replays.release(world.rounds.rank(), &world.rounds.budget);
 }
 
 /// Frees the layers in some ascending ranges of handles.

@@ -118,7 +118,14 @@ impl Log {
         self.resize(self.asked)
     }
 
-    /// The same, but for those of earlier rules. Returns how many it has dropped.
+    /// Frees the room of entries that were dropped.
+    pub fn shrink_to_fit(&mut self) {
+        let Evaluations { rows, errors, growths, .. } = &mut self.entries;
+        [rows, &mut errors.numbers, growths].into_iter().for_each(|list| list.own.shrink_to_fit());
+        self.digests.own.shrink_to_fit();
+    }
+
+    /// Like [`drop_rest`](Self::drop_rest), but for those of earlier rules. Returns how many it has dropped.
     pub fn drop_rest_of_todays_rules(&mut self) -> Result<usize> {
         let (all, kept) = (self.entries.len(), self.asked.max(self.entries.earlier));
         self.resize(kept).map(|()| all - kept)

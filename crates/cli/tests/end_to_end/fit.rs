@@ -148,6 +148,24 @@ fn a_stopped_ladder_has_the_bits_of_an_undisturbed_one() {
     }
 }
 
+/// The probes of its terms' values fill half of the memory, so a few bytes of the first rung's share move the third cut-off.
+#[test]
+fn a_stop_in_the_first_rung_changes_no_cut_off() {
+    let step = (0..40).map(|qubit| format!("X{qubit}")).chain((1..40).map(|qubit| format!("Z{} Z{qubit}", qubit - 1)));
+    let gates = step.cycle().zip(0..2370).map(|(pauli, parameter)| json!({"pauli": pauli, "parameter": parameter}));
+    let profile = json!({
+        "gates": Vec::from_iter(gates), "parameters": Vec::from_iter((0..2370).map(|gate| 0.04 + f64::from(gate * 37 % 60) / 1e3)),
+        "observable": Vec::from_iter((0..40).map(|qubit| json!({"pauli": format!("Z{qubit}"), "coefficient": 1}))),
+        "term_values": true, "min_coefficient": 1e-4,
+    });
+    let (scratch, solve) = (quench(40, 1, profile), "solve job.json -n 4 --fit --memory 6MiB --dir");
+    let mut run = scratch.start_on_leash(&format!("{solve} state --commit-every 1"));
+    run.hold_after_commit(3);
+    run.kill_all();
+    let [calm, stopped] = ["calm", "state"].map(|folder| scratch.json(&format!("{solve} {folder}")));
+    assert_eq!((cut_offs(&stopped), result_bits(&stopped)), (cut_offs(&calm), result_bits(&calm)));
+}
+
 #[test]
 fn a_small_gate_of_a_huge_scale_leaves_a_rung_that_fits() {
     let scratch = quench(16, 9, json!({"parameters": [0.6, 0.4, 0]}));

@@ -1,7 +1,7 @@
 //! The maps of many short keys at once, with AVX2. A *plane* has one byte of each of some rows, so that one shuffle looks up a
 //! nibble of 32 keys. It gives the same bits as the lookups of one key at a time.
 
-use hashferry_core::{Budget, Buffer, Result};
+use hashferry_core::{Budget, Buffer, Prediction, Result};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use super::avx2::Shuffles;
@@ -41,6 +41,18 @@ impl Planes {
     pub fn new(budget: &Budget, words: usize) -> Option<Self> {
         let (steps, unpacked, nibbles) = (Buffer::new(budget), Buffer::new(budget), Buffer::new(budget));
         Shuffles::detect().map(|shuffles| Self { shuffles, words, steps, ends: [0; _], unpacked, nibbles })
+    }
+
+    /// What the tables of these maps take, whether or not the processor can use them.
+    pub fn bytes(maps: &KeyMaps, words: usize) -> u64 {
+        let steps_of_byte = |byte: usize| {
+            let of_bits = (0..8).map(|bit| maps.of_nibble(2 * byte + bit / 4, 1 << (bit % 4)));
+            let all = of_bits.fold([0u64; MAPS], |all, images| std::array::from_fn(|map| all[map] | images[map]));
+            all.as_bytes().iter().filter(|&&part| part != 0).count()
+        };
+        let steps: usize = (0..8 * words).map(steps_of_byte).sum();
+        let rows_bytes = words * (size_of::<[u64; ROWS]>() + size_of::<[Nibbles; 8]>());
+        (steps * size_of::<Step>() + rows_bytes) as u64 + Prediction::page_ends_bytes(3)
     }
 
     /// Makes the tables of other maps.

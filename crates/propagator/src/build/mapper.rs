@@ -1,6 +1,8 @@
 //! The images of a batch of packed keys, in the quickest way that the processor has. All ways give the same bits.
+//!
+//! Every processor is charged for the largest way's tables, since a job's need and a ladder's cut-offs follow from the charges.
 
-use hashferry_core::{Budget, Buffer, Result};
+use hashferry_core::{Budget, Buffer, Prediction, Reservation, Result};
 pub use hashferry_packed::batch::Columns;
 use hashferry_packed::batch::{ByteMatrices, Gfni, Planes};
 use hashferry_packed::folded::Keys;
@@ -23,28 +25,52 @@ pub struct Mapper {
     matrices: Buffer<ByteMatrices>,
     /// For each eight words, the bytes that each map depends on.
     inputs: Vec<Images>,
+    gfni: Option<Gfni>,
+    charge: Reservation,
+    /// The charge covers the planes of the latest maps.
+    has_paid_for_planes: bool,
 }
 
 impl Mapper {
     pub fn new(budget: &Budget, words: usize) -> Self {
-        let planes = Planes::new(budget, words).filter(|_| words <= MOST_PLANED_WORDS);
-        Self { way: Way::Singly, planes, matrices: Buffer::new(budget), inputs: Vec::new() }
+        let unlimited = Budget::unlimited();
+        Self {
+            way: Way::Singly,
+            planes: Planes::new(&unlimited, words).filter(|_| words <= MOST_PLANED_WORDS),
+            matrices: Buffer::new(&unlimited),
+            inputs: Vec::new(),
+            gfni: Gfni::detect(),
+            charge: budget.empty("the tables that map keys"),
+            has_paid_for_planes: false,
+        }
     }
 
     /// The maps have changed.
     pub fn forget(&mut self) {
-        self.way = Way::Singly;
+        (self.way, self.has_paid_for_planes) = (Way::Singly, false);
     }
 
     /// Makes the tables of a quicker way, unless it has them or there are too few terms to pay for them.
     pub fn prepare(&mut self, maps: &KeyMaps, terms: &Terms) -> Result<()> {
         let (is_narrow, has_rows) =
             (Fork::Matrices.take(terms.words <= MOST_MATRIX_WORDS), |least| Fork::ManyRows.take(terms.len() >= least));
-        match (self.way, Gfni::detect().filter(|_| is_narrow)) {
+        self.pay(maps, terms)?;
+        match (self.way, self.gfni.filter(|_| is_narrow)) {
             (Way::Singly, Some(gfni)) if has_rows(LEAST_MATRIX_ROWS) => self.use_matrices(gfni, maps, terms.words),
             (Way::Singly, None) if has_rows(LEAST_PLANED_ROWS) => self.use_planes(maps),
             _ => Ok(()),
         }
+    }
+
+    fn pay(&mut self, maps: &KeyMaps, terms: &Terms) -> Result<()> {
+        let (words, rows, mut bytes) = (terms.words, terms.len(), self.charge.bytes());
+        if words <= MOST_MATRIX_WORDS && rows >= LEAST_MATRIX_ROWS {
+            bytes = bytes.max((8 * words * size_of::<ByteMatrices>()) as u64 + Prediction::page_ends_bytes(1));
+        }
+        if words <= MOST_PLANED_WORDS && rows >= LEAST_PLANED_ROWS && !self.has_paid_for_planes {
+            (bytes, self.has_paid_for_planes) = (bytes.max(Planes::bytes(maps, words)), true);
+        }
+        if bytes > self.charge.bytes() { self.charge.resize(bytes) } else { Ok(()) }
     }
 
     fn use_planes(&mut self, maps: &KeyMaps) -> Result<()> {
@@ -96,6 +122,27 @@ mod tests {
 
     use super::super::row::Form;
     use super::*;
+
+    #[test]
+    fn every_processor_is_charged_alike() {
+        for (words, rows) in
+            [(1, LEAST_MATRIX_ROWS), (4, LEAST_PLANED_ROWS), (MOST_PLANED_WORDS + 1, LEAST_PLANED_ROWS)]
+        {
+            let unlimited = Budget::unlimited();
+            let (mut maps, mut terms) =
+                (KeyMaps::new(&unlimited, words).unwrap(), Terms::new(&unlimited, words, Form::BARE));
+            maps.add(0, (0..64 * words as u32).map(|bit| (bit, mix(bit.into())))).unwrap();
+            (0..rows).for_each(|row| terms.push(&vec![row as u64; words], 1.0, 0).map(drop).unwrap());
+            let charges = [(true, true), (false, true), (false, false)].map(|(has_gfni, has_avx2)| {
+                let budget = Budget::unlimited();
+                let mut mapper = Mapper::new(&budget, words);
+                (mapper.gfni, mapper.planes) = (mapper.gfni.filter(|_| has_gfni), mapper.planes.filter(|_| has_avx2));
+                mapper.prepare(&maps, &terms).unwrap();
+                budget.used_bytes()
+            });
+            assert!(charges[0] > 0 && charges == [charges[0]; 3], "{charges:?}");
+        }
+    }
 
     #[test]
     fn every_way_gives_the_images_of_the_keys_bits() {

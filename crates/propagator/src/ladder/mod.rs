@@ -317,6 +317,8 @@ impl<A: Algebra> Propagator<A> {
         self.state.afresh.drop_terms();
         self.state.log.ask_from(has_rung.into());
         self.state.log.drop_rest()?;
+        // A rung that runs again must take that room anew, as it did the first time.
+        self.state.log.shrink_to_fit();
         if let Some(kept) = if has_rung { self.climbing().measure.kept_results } else { Some(0) } {
             self.state.afresh.keep_first_results(world, kept)?;
         }

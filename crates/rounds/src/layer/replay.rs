@@ -39,6 +39,11 @@ impl Replays {
         }
     }
 
+    /// Frees what the latest layer has left. No replay may be under way.
+    pub fn release(&mut self, rank: u32, budget: &Budget) {
+        *self = Self { least_value_bytes: self.least_value_bytes, ..Self::new(rank, budget) };
+    }
+
     /// The size of a value, to weigh the layers against.
     pub fn value_bytes(&self) -> usize {
         self.least_value_bytes.unwrap_or(0).max(8)

@@ -394,6 +394,19 @@ fn harm_a_host_in_a_ladder(
 }
 
 #[test]
+#[should_panic = "another answer"]
+fn known_issue_a_ladder_with_no_given_memory_keeps_its_bits_whatever_is_free() {
+    let scratch = crate::fit::quench(16, 9, serde_json::json!({"errors": false}));
+    let mounts = Namespace::new(&scratch).expect("it takes a namespace to show another answer");
+    mounts.run("touch meminfo && mount --bind meminfo /proc/meminfo");
+    let [less, more] = [32_000, 40_000].map(|free_kib| {
+        mounts.run(&format!("echo 'MemAvailable: {free_kib} kB' > meminfo"));
+        result_bits(&mounts.start("solve job.json -n 1 --fit --json").finish().json())
+    });
+    assert_eq!(less, more, "another answer");
+}
+
+#[test]
 fn a_ladder_keeps_its_bits_through_a_host_that_is_lost_early() {
     lose_a_host_in_a_ladder(1);
 }
