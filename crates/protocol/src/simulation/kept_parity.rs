@@ -146,8 +146,8 @@ fn parity_that_one_host_has_given_up_counts_no_more_and_is_made_again() {
 /// The damaged bytes are parity, which no rank reads and no renewal sends again.
 fn spoil_parity(seed: u64) -> Checked<World> {
     let world = covered(seed, 4, |world| world.copying.plan_bytes = 3000)?;
-    // Three plans go into the parity of the first position.
-    let others = [0, 4, 6].map(super::ranks::plan_byte).into_iter().fold(0, |sum, byte| sum ^ byte);
+    // A plan of host 0 and one of host 2 go into this host's parity.
+    let others = super::ranks::plan_byte(0) ^ super::ranks::plan_byte(4);
     let before = world.files.lock().unwrap().contents();
     world.files.lock().unwrap().spoil_run(&folder_of(1), others);
     assert!(before != world.files.lock().unwrap().contents());
@@ -164,6 +164,7 @@ fn a_restart_or_a_scrub_finds_damaged_parity_and_has_it_made_again() {
         }
         let round = world.restart()?;
         let covered = world.cover(round + 1)?;
+        assert!(!world.was_told("rebuilding"), "a rank was damaged");
         world.wait(millis(100))?;
         world.destroy([0, 2, 3][seed as usize % 3]);
         world.start_from(covered).map(drop)
