@@ -27,3 +27,14 @@ A move away from a slow host lasts as long as its hand-over, unless parity can r
 
 **Tests.** `simulation/kept_saves.rs` holds every start against the last settled save. Before the fix, `hosts_that_return_within_the_wait_cost_no_saved_work` failed in 155 of 160 seeds, and the tests of launches, read errors, slow hosts and short disks in every seed. `giving_them_up_sooner_is_caught` plants the bug.
 Two tests in `moved_saves.rs` had asserted the loss, and now assert that the save is kept.
+
+**What the first fix missed.** A tester found three launches that still gave a save up unasked, and their cause showed a fourth. Each test failed first.
+
+| the launch lacked a holder, and | cause | fix |
+| --- | --- | --- |
+| an attempt had resumed from that save. | A folder was judged by its first rank. A second copy shows the commit, so the save seemed to have been dropped already. | It has been dropped only if no folder of the newest attempt shows it. |
+| a resize had begun from it. | The old ranks are kept, but do not go on. | They count too. |
+| it listed hosts that had been down. | Their outdated folders made up the number of holders. | Only folders count that have a record of the save's attempt, or a later one. |
+| 0.3.0 had made the save. | With no note, any number of folders was enough. | The length of the old list stands for the number. |
+
+Their tests are the three `so_it_does_if_…` in `kept_saves.rs`, and `nor_may_a_launch_without_one_of_its_hosts_then_pass_the_save_over` in `inherited_saves.rs`.

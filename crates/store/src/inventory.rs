@@ -15,7 +15,7 @@ use super::history::{History, Moment};
 use super::parity::{Cover, CoverName};
 use super::recap::Recap;
 use super::record::Commit;
-use super::save::{has_dropped, number_beside};
+use super::save::{LaterAttempt, number_beside};
 use super::saved_work::SaveNote;
 use super::shares::in_shares;
 use crate::bounds::{EARLY_FLUSH_BYTES, MAX_VERIFIERS};
@@ -48,8 +48,8 @@ pub struct Findings {
     pub older: Vec<(u32, Commit)>,
     /// Like `unread`, in the search for a save.
     pub unread_save: Option<Unread>,
-    /// The folder shows that a later attempt went on without that save. It is not taken from borrowed folders.
-    pub has_dropped_save: bool,
+    /// It is not taken from borrowed folders.
+    pub later_attempt: Option<LaterAttempt>,
     /// The save's ranks are an engine's, so a resize may go on from them.
     pub is_save_of_engine: bool,
     /// The mean size of the save's ranks that it has found, and what its disk has free.
@@ -145,7 +145,7 @@ impl Inventory {
         }
         self.findings.covers = covers.iter().map(|cover| cover.name.clone()).collect();
         self.findings.unread_save = findings.unread.or(of_covers.unread);
-        self.findings.has_dropped_save = has_dropped(folder, save).unwrap_or(false);
+        self.findings.later_attempt = LaterAttempt::find(folder, save).unwrap_or(None);
         self.findings.is_save_of_engine = parts.values().any(|streams| streams.contains_key(ENGINE_STREAM));
         let bytes: u64 = parts.values().flat_map(Streams::values).map(|extents| data_file::length(extents)).sum();
         (self.save, self.findings.saved_rank_bytes) = (Some(save), bytes / parts.len().max(1) as u64);

@@ -107,18 +107,31 @@ impl Save {
     }
 }
 
-/// Whether the folder's index is of a later attempt than the one that made a save, and its ranks go on from
-/// something else. That attempt has passed the save over, or has replaced it with one of its own.
-pub(super) fn has_dropped(folder: &Folder, save: Commit) -> io::Result<bool> {
-    let (mut index, label) = IndexReader::open(folder)?;
-    if label.epoch.counter > save.epoch.counter {
-        while let Some(entry) = index.next()? {
-            if let Entry::Whole { at, continued: true, .. } = entry {
-                return Ok(at != Some(save));
+/// What a folder's index shows of an attempt after the one that made a save. The greatest of all folders' is the truth, since
+/// one that holds only second copies shows the commit in any case.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LaterAttempt {
+    counter: u64,
+    /// Some rank here goes on from that save, or inherits from it. If none does anywhere, it was passed over or has been replaced.
+    pub has_kept_save: bool,
+}
+
+impl LaterAttempt {
+    pub(super) fn find(folder: &Folder, save: Commit) -> io::Result<Option<Self>> {
+        let (mut index, label) = IndexReader::open(folder)?;
+        let (counter, mut found) = (label.epoch.counter, None::<Self>);
+        while counter > save.epoch.counter
+            && found.is_none_or(|it| !it.has_kept_save)
+            && let Some(entry) = index.next()?
+        {
+            if let Entry::Whole { at, continued, .. } = entry
+                && (continued || at == Some(save))
+            {
+                found = Some(Self { counter, has_kept_save: at == Some(save) });
             }
         }
+        Ok(found)
     }
-    Ok(false)
 }
 
 /// In surveys and fetches, the ranks of a save are numbered on from those of its commit.

@@ -70,8 +70,9 @@ fn may_hold(report: &Report, save: Commit) -> bool {
 
 /// Whether an attempt has gone on from something earlier already. One that has only made later saves keeps the parity.
 fn has_been_dropped(save: Commit, works: &Works<'_>) -> bool {
-    let later = || works.iter().map(|(_, work)| &work.findings).filter(|found| found.has_dropped_save);
-    later().next().is_some() && later().flat_map(|found| &found.covers).all(|cover| cover.save.new != save)
+    let later = || works.iter().map(|(_, work)| &work.findings).filter(|found| found.later_attempt.is_some());
+    later().filter_map(|found| found.later_attempt).max().is_some_and(|attempt| !attempt.has_kept_save)
+        && later().flat_map(|found| &found.covers).all(|cover| cover.save.new != save)
 }
 
 fn is_launch(works: &Works<'_>) -> bool {
@@ -79,20 +80,21 @@ fn is_launch(works: &Works<'_>) -> bool {
 }
 
 /// Folders keep their worth under new names, and a host that joins has the user's word that the old one is gone.
-fn unlisted_holders(config: &Config, works: &Works<'_>) -> BTreeSet<String> {
+fn unlisted_holders(config: &Config, save: Commit, works: &Works<'_>) -> BTreeSet<String> {
     let notes = || works.iter().filter_map(|(_, work)| work.findings.save_note.as_ref());
-    let folders = works.iter().flat_map(|(report, _)| &report.standing.seats).filter(|seat| seat.record.is_some());
-    let are_all_here = Some(folders.count()) >= notes().map(|note| note.holders.into()).max();
+    let records = || works.iter().flat_map(|(report, _)| &report.standing.seats).filter_map(|seat| seat.record);
+    // An earlier release has noted no holders, but its record has the length of its list.
+    let (noted, machines) = (notes().map(|note| note.holders).max(), records().max().map(|record| record.machines));
+    let holders = noted.or(machines).unwrap_or(0);
+    let are_all_here = records().filter(|record| record.epoch >= save.epoch).count() >= holders.into();
     if are_all_here || !is_launch(works) || works.iter().any(|(report, _)| report.is_joining) {
         return BTreeSet::new();
     }
     let listed = BTreeSet::from_iter(config.hosts.iter());
     let mut unlisted =
         BTreeSet::from_iter(notes().flat_map(|note| &note.neighbours).filter(|it| !listed.contains(it)).cloned());
-    // An earlier release has noted no names, but its record has their number.
-    let machines = works.iter().filter_map(|(report, _)| report.standing.record).map(|record| record.machines).max();
-    if notes().next().is_none() && machines > Some(config.machines()) {
-        unlisted.insert("the others".into());
+    if noted.is_none() && holders > config.machines() {
+        unlisted.insert(format!("the rest of its {holders}"));
     }
     unlisted
 }
@@ -129,7 +131,7 @@ impl Attempt {
             }
         }
         self.doubts.unread.extend(unread.into_iter().filter_map(|(machine, why)| Some((machine, why.clone()?))));
-        self.doubts.unlisted.extend(unlisted_holders(&self.config, works));
+        self.doubts.unlisted.extend(unlisted_holders(&self.config, save, works));
     }
 
     /// Call it once it is known what the attempt could go on from, and before it changes any folder.

@@ -253,7 +253,7 @@ pub fn judge_beside(
         return Beside::Whole(holders.into_iter().map(|holder| holder.unwrap_or(REBUILT)).collect(), rebuilds);
     }
     // An attempt that inherits from the save has ranks that go on from something else, and has not dropped it.
-    if !is_inherited && works.iter().any(|(_, work)| work.findings.has_dropped_save) {
+    if !is_inherited && works.iter().filter_map(|(_, work)| work.findings.later_attempt).any(|it| !it.has_kept_save) {
         return gone;
     }
     let ranks = format!("{} at round {}", recovery::name_ranks(&missing), save.round);

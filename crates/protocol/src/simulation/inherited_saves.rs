@@ -90,6 +90,27 @@ fn a_resize_that_has_made_no_cut_leaves_the_save_to_the_old_processes() {
 }
 
 #[test]
+fn nor_may_a_launch_without_one_of_its_hosts_then_pass_the_save_over() {
+    assert_pass(0..32, |seed| {
+        let (mut world, [_, saved]) = to_resize(seed, |_| {});
+        world.boot_all();
+        world.next_start();
+        world.black_out();
+        world.events.clear();
+        (world.config.resize, world.config.max_restarts) = (seed >= 16, 2);
+        world.config.processes = if world.config.resize { 32 } else { 7 };
+        world.all().filter(|machine| *machine != seed as u16 / 4 % 4).for_each(|machine| world.boot(machine));
+        world.run_until(millis(5000), |world| world.agents.iter().all(Option::is_none))?;
+        let start = world.events.iter().find_map(|(.., event)| match event {
+            Event::Started { round } if world.config.resize => Some(inherited_rounds(&world).min().unwrap_or(*round)),
+            Event::Started { round } => Some(*round),
+            _ => None,
+        });
+        start.filter(|round| *round < saved).map_or(Ok(()), |round| Err(format!("it went back to round {round}")))
+    });
+}
+
+#[test]
 fn ranks_of_a_lost_disk_come_from_parity_or_else_the_resize_starts_from_the_commit() {
     assert_pass(0..48, |seed| {
         let has_parity = seed % 8 < 4;

@@ -38,6 +38,14 @@ impl World {
         self.finish_build(None).and_then(|()| self.check_saves_are_kept())
     }
 
+    fn save_far_ahead(&mut self) -> Checked {
+        self.are_copies_dear = Some(|_| true);
+        self.work_time = ROUND;
+        let is_far = |it: &World| it.locally_saved_round() > it.covered_round().max(it.reported_safe_point()) + 3;
+        assert!(self.run_until(seconds(120), is_far)?, "{}", self.log(0));
+        Ok(())
+    }
+
     fn data_of(machine: u16) -> String {
         folder_of(machine).join("data").to_string_lossy().into_owned()
     }
@@ -49,14 +57,9 @@ fn with_uncovered_save(seed: u64, machines: u16, has_parity: bool) -> Checked<Wo
         true => covered(seed, machines, |_| {})?,
         false => World::new(seed, machines, 2 * u32::from(machines), Pace::Timed),
     };
-    world.are_copies_dear = Some(|_| true);
-    world.work_time = ROUND;
     world.parity.is_dear = has_parity.then_some(|_| true);
     world.boot_all();
-    let is_far =
-        |world: &World| world.locally_saved_round() > world.covered_round().max(world.reported_safe_point()) + 3;
-    assert!(world.run_until(seconds(120), is_far)?, "{}", world.log(0));
-    Ok(world)
+    world.save_far_ahead().map(|()| world)
 }
 
 /// One host or two are paused, killed, cut off or without power, for less time than the work that rests on them has taken.
@@ -151,6 +154,66 @@ fn a_launch_without_hosts_that_hold_saved_work_names_them_and_stops() {
         disks.iter().for_each(|(machine, disk)| world.put_back(*machine, disk, Restore::Snapshot));
         world.config.hosts = hosts;
         world.finish_with_all_saves()
+    });
+}
+
+impl World {
+    /// Launches those of the hosts that are listed and `present`, twice, and then all.
+    fn launch_without_holders(&mut self, (listed, present): (usize, u16), named: &str) -> Checked {
+        let hosts = self.config.hosts.clone();
+        (self.config.hosts, self.config.max_restarts) = (hosts[..listed].into(), 2);
+        for _ in 0..2 {
+            (0..present).for_each(|machine| self.boot(machine));
+            self.run_until(seconds(10), |world| world.agents.iter().all(Option::is_none))?;
+            self.check_saves_are_kept()?;
+            self.fail(ErrorKind::Resumable, &[named]);
+        }
+        self.config.hosts = hosts;
+        self.finish_with_all_saves()
+    }
+}
+
+/// Some hosts' first rank is a second copy, and with few ranks some have nothing else. Those show only the commit.
+#[test]
+fn so_it_does_if_an_attempt_has_resumed_from_that_save() {
+    assert_pass(0..8, |seed| {
+        let mut world = World::new(seed, 6, [12, 5][seed as usize % 2], Pace::Timed);
+        world.boot_all();
+        world.save_far_ahead()?;
+        world.kill_rank(1);
+        world.next_start();
+        world.wait(millis(100))?;
+        world.black_out();
+        world.launch_without_holders(([6, 4][seed as usize / 2 % 2], 4), "host4")
+    });
+}
+
+#[test]
+fn so_it_does_if_it_lists_as_many_folders_but_some_are_outdated() {
+    assert_pass(0..4, |seed| {
+        let mut world = World::new(seed, 8, 16, Pace::Timed);
+        world.work_time = ROUND;
+        world.boot_all();
+        world.commit_more(1);
+        for machine in [0, 2] {
+            world.kill(machine);
+            world.next_start();
+            world.wait(millis(500))?;
+        }
+        world.save_far_ahead()?;
+        world.black_out();
+        world.launch_without_holders((6, 6), "host7")
+    });
+}
+
+#[test]
+fn so_it_does_if_an_earlier_release_has_noted_no_holders() {
+    assert_pass(0..4, |seed| {
+        let mut world = with_uncovered_save(seed, 8, seed % 2 == 0)?;
+        world.black_out();
+        // The note is the file's last frame.
+        world.all().for_each(|it| world.files.lock().unwrap().spoil_end(&folder_of(it).join("local-save")));
+        world.launch_without_holders((6, 6), "the rest of its 8")
     });
 }
 
