@@ -38,7 +38,7 @@ A clock now only spares a question: none is asked about a file that is over five
 | of the testers' 23 scripts, those that show their bug | 23 | 0, though one only gets a warning |
 | of 30 real changes, those that are not refused | 19 | 15 |
 | of 8 ordinary jobs, those that are refused | 3 | 2 |
-| sound jobs of the tests that are refused now, and were not | | 2 |
+| sound jobs of the tests that are refused now, and were not | | 1 |
 | sound jobs of the tests that were refused, and are not now | | 3 |
 
 The changes that pass are empty flags, data in `.cache`, variables and a file's time. HDF5 and Fortran are still refused when they overwrite an old result. The prototype let them through by taking a first write for proof that no old byte is read, and a patched header shows that it is none.
@@ -55,4 +55,4 @@ Development builds on one core of a 32-core VM at a load of 80, in three alterna
 
 A tracer has two threads in place of one, and 212 KiB of its own memory in place of 156.
 
-**The check did not shrink.** It grew from about 6,350 lines to 8,150. The study's savings came from deleting the watch, the names of code and the search of arguments, and each of those catches changes that nothing else does yet.
+**The check did not shrink.** It grew from about 6,350 lines to 8,200. The study's savings came from deleting the watch, the names of code and the search of arguments, and each of those catches changes that nothing else does yet.

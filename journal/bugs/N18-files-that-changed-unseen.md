@@ -4,7 +4,7 @@
 
 | change | now | test |
 | --- | --- | --- |
-| a new name in the working folder or among results | [refused](W36-listings-went-unseen.md) | `test_a_change_to_what_a_finished_step_has_used_is_refused` |
+| a new name in the working folder or among results | [refused](W36-listings-went-unseen.md), though among results only on one host and after an orderly end | `test_a_change_to_what_a_finished_step_has_used_is_refused` |
 | a file with bytes that was only looked for, and is gone | refused | the same |
 | a wrapper's resolved link to a file | refused, by the file's bytes | `test_a_link_that_a_wrapper_makes_*` |
 | `io_uring` and 32-bit programs | [turned off, and refused](W36-the-tracer-followed-paths-itself.md) | `test_tracer.py` |

@@ -96,7 +96,7 @@ def _hear_listing(folder: object) -> None:
     path = f"/proc/self/fd/{folder}" if isinstance(folder, int) else _as_text(folder) or "."
     if module in _SEEKERS:
         return _tell_of_file("seeks", path)
-    patterns = {"*"}
+    patterns = {_PASSED if module == "pkgutil" else "*"}
     if caller and module.startswith(("glob", "pathlib")) and caller.f_code.co_name != "iterdir":
         below = normpath(path)
         is_passed = _searched and (below.startswith(f"{_searched}/") or (_searched == "." and below[0] != "/"))

@@ -243,9 +243,9 @@ def test_code_among_the_systems_data_is_checked(folder: str, name: str, start: s
 @pytest.mark.skipif(not shutil.which("git"), reason="it needs git")
 def test_a_solver_may_ask_git_for_its_version() -> None:
     commit = "git -c user.name=a -c user.email=a@example.org -c commit.gpgsign=false commit -q --allow-empty -m next"
-    prepare(start="subprocess.run(['git', 'describe', '--always', '--dirty'], check=True)")
+    prepare(start="subprocess.run('git describe --always --dirty && git status', shell=True, check=True)")
     # The new time has git write its index again.
-    for line in [f"git init -q; git add deck; {commit}; touch -t 200001010000 deck", commit]:
+    for line in [f"git init -q; git add deck; {commit}; touch -t 200001010000 deck", f"{commit}; touch plot.png"]:
         shell(line)
         expect(0)
 
@@ -291,6 +291,8 @@ def test_a_rank_may_not_start_from_another_file() -> None:
         "read('deck'), shell('touch deck'), os.chmod('deck', 0o600)",
         "os.makedirs('run.pycbc', exist_ok=True), open(a := 'run.pycbc/a', 'w').write(str(time.time())), read(a)",
         "open('other', 'a').write('1'), read('other')",
+        "os.path.exists('other.1') or os.rename('other', 'other.1')",
+        "os.path.exists('more') or os.symlink('deck', 'more')",
         "glob.glob('*/part'), os.mkdir(new := str(time.time_ns())), open(f'{new}/part', 'w')",
     ],
 )
@@ -384,10 +386,28 @@ def test_a_variable_that_has_changed_is_named_if_the_solver_has_its_name() -> No
     assert "the variable COUPLING has changed" in ended.stderr and "UNUSED" not in ended.stderr, ended.stderr
 
 
+def test_the_job_may_move_a_folder_away_that_it_has_looked_into() -> None:
+    shell("mkdir case/inner; cp deck case/old")
+    prepare("os.listdir('case'), os.path.exists('case/old'), os.rename('case', 'kept'), os.mkdir('case')")
+    expect(0)
+    expect(0)
+
+
+def test_a_hard_link_that_one_host_makes_hides_no_edit_from_another() -> None:
+    stage = "world.rank or os.link('deck', 'staged'), world.barrier(), world.rank and read('staged'), world.barrier()"
+    prepare(f"{stage}, world.rank or os.remove('staged')")
+    for line, status in [(":", 0), (":", 0), ("echo 2 > deck", 2)]:
+        shell(line)
+        expect(status, "deck has changed" * bool(status), "-n2 --machines=2")
+
+
 def test_a_listed_folder_may_gain_the_logs_of_later_launches() -> None:
     prepare("os.listdir(), shell('ls')")
     for launch in "123":
-        shell(f"{hashferry.executable()} run -n1 --dir=state -- sh job > slurm-{launch}.out 2>&1")
+        shell(f"{hashferry.executable()} run -n1 --dir=state -- sh job > log-{launch} 2>&1")
+    for number in ["1234", "1235"]:
+        shell(f"touch scan.o{number}")
+        expect(0, PBS_JOBID=f"{number}.server")
 
 
 @pytest.mark.parametrize(
@@ -404,6 +424,8 @@ def test_what_the_job_has_done_to_a_name_after_its_last_commit_stops_nothing(lat
 @pytest.mark.parametrize(
     ("step", "change"),
     [
+        ("os.listdir(), shell('ls')", "touch slurm-2.out"),
+        ("list(__import__('pkgutil').iter_modules())", "touch plot.png"),
         ("glob.glob('d*', root_dir='case')", "touch case/plot.png deck2"),
         ("glob.glob('**/deck', recursive=True), open('case/result', 'w')", "touch case/plot.png"),
         ("glob.glob('case/*.dat')", "touch case/plot.png"),

@@ -124,6 +124,41 @@ def test_a_file_that_the_job_has_removed_and_made_again_may_outlast_its_agent() 
     expect(0)
 
 
+def test_a_listed_folder_may_gain_a_result_that_a_dying_agent_has_not_recorded() -> None:
+    late = "os.kill(os.getppid(), signal.SIGSTOP); open('case/2', 'w'); os.kill(os.getppid(), signal.SIGKILL)"
+    prepare("os.listdir('case'), open('case/1', 'w')", then=f"os.getenv('AGAIN') or exec({late!r})")
+    expect(-signal.SIGKILL)
+    for _ in range(2):
+        expect(0, AGAIN="1")
+
+
+@pytest.mark.parametrize("size", [1, 5 << 20])
+def test_an_old_result_may_be_written_over_with_the_same_bytes_and_read(size: int) -> None:
+    Path("result").write_bytes(bytes(size))
+    os.utime("result", (0, 0))
+    write = "os.write(os.open('result', os.O_WRONLY), {})"
+    prepare(f"{write.format(f'bytes({size})')}, read('result'), {write.format('bytes([1])')}")
+    expect(0)
+
+
+def test_a_large_deck_is_checked_though_the_job_touches_it() -> None:
+    prepare("shell('touch deck'), read('deck')")
+    for byte, status_then in [(b"1", 0), (b"2", 2)]:
+        Path("deck").write_bytes(byte * (5 << 20))
+        os.utime("deck", (0, 0))
+        expect(status_then, "deck has changed" * bool(status_then))
+
+
+def test_ignored_signals_hold_up_no_timer() -> None:
+    signals = "[signal.pthread_kill(first, signal.SIGCHLD) for _ in iter(lambda: time.sleep(0.01), 0)]"
+    nag = f"first = threading.get_ident(); threading.Thread(target=lambda: {signals}, daemon=True)"
+    start = "import asyncio, os, signal, threading, time"
+    assert (
+        command("watch", sys.executable, "-c", f"{start}; {nag}.start(); asyncio.run(asyncio.sleep(0.5))").returncode
+        == 0
+    )
+
+
 @pytest.mark.parametrize(("first", "option"), [("step", ""), ("then", "--accept-changes")])
 def test_a_deck_that_the_job_has_only_made_empty_is_the_users(first: str, option: str) -> None:
     read = "os.read(os.open('more', os.O_RDWR | os.O_CREAT), 9) or os._exit(1)"

@@ -9,6 +9,9 @@ use super::facts::is_folder;
 use super::hashing::shows_absence;
 use super::opens::DRAFTS_END;
 
+/// The pattern of a folder that a search has only passed through. Its names count unless the job works there.
+pub const PASSED_THROUGH: &str = "**";
+
 /// There are none if the folder is not there. A folder's name ends in a slash, since a listing shows which names are
 /// folders, with no look at them.
 pub fn names_in(folder: &Path, pattern: &OsStr) -> io::Result<Vec<OsString>> {
@@ -29,6 +32,17 @@ pub fn names_in(folder: &Path, pattern: &OsStr) -> io::Result<Vec<OsString>> {
         names.push(name);
     }
     Ok(names)
+}
+
+/// Whether it has Slurm's usual name for a log, or the number of this batch job. A launch may reach that by a pipe.
+pub fn is_schedulers_log(path: &Path) -> bool {
+    let name = path.file_name().unwrap_or_default().to_string_lossy();
+    let ids = ["SLURM_JOB_ID", "SLURM_ARRAY_JOB_ID", "PBS_JOBID", "LSB_JOBID"].into_iter().flat_map(std::env::var);
+    let is_digit = |letter: char| letter.is_ascii_digit();
+    let has_number = |id: String| {
+        name.split(|letter| !is_digit(letter)).any(|number| !number.is_empty() && id.split('.').next() == Some(number))
+    };
+    (name.starts_with("slurm-") && name.ends_with(".out")) || ids.into_iter().any(has_number)
 }
 
 /// Whether a name starts and ends as the shell's pattern does.

@@ -19,7 +19,7 @@ use crate::identity::opens::{Change, Named, Seen, is_code};
 use crate::identity::{ABSENT, Digest, Entry, Name, former, lock, stored};
 
 /// Who has made a change.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub struct Doer {
     is_wrapper: bool,
     /// Its rank has left the job, so no other host need be told.
@@ -41,10 +41,11 @@ pub struct Kept {
     digest: Option<Digest>,
     /// It still had that digest with this stamp.
     stamp: Option<Stamp>,
+    /// Its stamp at the open, unless the job has set its times since. A write shows there, whatever bytes it leaves.
+    opened: Option<Stamp>,
 }
 
 impl Kept {
-    /// A large file that has kept its size counts as unchanged, and so as an input.
     fn differs(&self, bytes: u64, digest: Option<Digest>) -> bool {
         bytes != self.bytes || digest.zip(self.digest).is_some_and(|(now, old)| now != old)
     }
@@ -53,6 +54,11 @@ impl Kept {
 /// Says that the job has made or removed the name with this mark, or has seen it come or go.
 pub fn mark_of_name(real: Mark) -> Mark {
     !real
+}
+
+/// Says that the job has moved or linked somebody else's bytes to the name with this mark.
+pub fn mark_of_arrival(real: Mark) -> Mark {
+    real.rotate_left(16)
 }
 
 /// Says that the job has set the times of the file with this mark, so that only its bytes can show an edit.
@@ -103,8 +109,8 @@ impl Check {
         changes: Vec<Change>,
     ) -> Result<(), Error> {
         for change in changes.iter().filter(|_| !doer.is_wrapper && !doer.is_done) {
-            use Change::{HardLinked, Kept, Linked, Moved, Wrote};
-            if let Wrote(path) | Kept(path, ..) | Moved(_, path) | HardLinked(_, path) | Linked(path) = change {
+            use Change::{Kept, Linked, Moved, Wrote};
+            if let Wrote(path) | Kept(path, ..) | Moved(_, path) | Linked(path) = change {
                 rank.drop_deck(self.shorten(path.as_ref()));
             }
         }
@@ -115,30 +121,23 @@ impl Check {
         let short = |path: &OsString| self.shorten(path.as_ref()).to_owned();
         match change {
             Change::Wrote(path) => self.note_write(state, doer, &short(&path)),
-            Change::Kept(path, bytes, digest) => return self.note_kept(state, doer, &short(&path), bytes, digest),
+            Change::Kept(path, old, digest) => return self.note_kept(state, doer, &short(&path), old, digest),
             Change::Moved(from, to) => {
                 let (from, to) = (short(&from), short(&to));
                 let is_filled = state.kept.remove(&from).is_some_and(|kept| self.size_differs(&to, kept.bytes));
                 match is_filled || self.is_own(state, &from) {
                     true => self.note_write(state, doer, &to),
-                    false => state.expect_anything(&to),
+                    false => self.note_arrival(state, doer, &to),
                 }
-                state.aliases.remove(&from).map(|source| state.aliases.insert(to, source));
-            }
-            // Like a copy, it is the job's own. Whoever reads it also reads the file that it was made from.
-            Change::HardLinked(from, to) => {
-                self.note_write(state, doer, &short(&to));
-                if !self.is_own(state, &short(&from.real)) {
-                    self.claim(state, mark_of_touch(mark(short(&from.real))), doer);
-                    state.aliases.insert(short(&to), from);
-                }
+                self.note_removal(state, doer, &from);
             }
             Change::Touched(path) if !self.is_own(state, &short(&path)) => {
+                state.kept.entry(short(&path)).and_modify(|kept| kept.opened = None);
                 self.claim(state, mark_of_touch(mark(short(&path))), doer);
             }
             Change::Touched(_) => {}
             Change::Linked(path) => {
-                self.note_name(state, doer, &short(&path));
+                self.note_arrival(state, doer, &short(&path));
                 state.links.insert(path.into(), doer.is_wrapper);
             }
             Change::Named(path) => self.note_name(state, doer, &short(&path)),
@@ -160,7 +159,6 @@ impl Check {
         state.left_paths.insert(path.into());
         state.made.insert(mark(path), doer.is_wrapper);
         state.kept.remove(path);
-        state.aliases.remove(path);
         state.spoiled.remove(path);
         state.forget_note(path);
     }
@@ -171,17 +169,21 @@ impl Check {
         state: &mut State,
         doer: Doer,
         path: &Path,
-        bytes: u64,
+        old: Stamp,
         digest: Option<Digest>,
     ) -> Result<(), Error> {
         if self.is_own(state, path) && !state.is_input(path) {
-            return self.note_addition(state, doer, path, bytes, digest);
+            return self.note_addition(state, doer, path, old.bytes, digest);
         }
-        // `touch` opens a file so, and sets its times.
-        self.claim(state, mark_of_touch(mark(path)), doer);
         // A script that keeps the user's bytes is an input all the same, once it is read.
         if !state.is_input(path) && !is_code(path) {
-            state.kept.entry(path.into()).or_insert(Kept { doer, bytes, digest, stamp: None });
+            state.kept.entry(path.into()).or_insert(Kept {
+                doer,
+                bytes: old.bytes,
+                digest,
+                stamp: None,
+                opened: Some(old),
+            });
         }
         Ok(())
     }
@@ -199,7 +201,7 @@ impl Check {
             return self.note_changes(state, rank, doer, vec![Change::Wrote(file.real.clone())]);
         }
         self.note_look(state, rank, program, file, Some(0), true);
-        state.kept.entry(real.into()).or_insert(Kept { doer, bytes: 0, digest: None, stamp: None });
+        state.kept.entry(real.into()).or_insert(Kept { doer, bytes: 0, digest: None, stamp: None, opened: None });
         Ok(())
     }
 
@@ -210,9 +212,13 @@ impl Check {
         }
     }
 
+    fn note_arrival(&self, state: &mut State, doer: Doer, real: &Path) {
+        self.note_name(state, doer, real);
+        self.claim(state, mark_of_arrival(mark(real)), doer);
+    }
+
     /// A file that comes where the job has removed one is not its own.
     fn note_removal(&self, state: &mut State, doer: Doer, real: &Path) {
-        state.aliases.remove(real);
         state.kept.remove(real);
         if self.is_own(state, real) {
             self.claim(state, mark(real), doer);
@@ -243,7 +249,11 @@ impl Check {
         let real = Path::new(&seen.file.real);
         self.settle_tries(state, |one| real.starts_with(&one.name) && one.old != Some(seen.stamp))?;
         let real = self.shorten(real);
-        if let Some(kept) = state.kept.remove(real).filter(|kept| kept.differs(seen.stamp.bytes, seen.digest)) {
+        let is_written = |kept: &Kept| {
+            kept.differs(seen.stamp.bytes, seen.digest)
+                || kept.opened.is_some_and(|old| !seen.stamp.may_be_copy_of(&old))
+        };
+        if let Some(kept) = state.kept.remove(real).filter(is_written) {
             self.note_write(state, kept.doer, real);
         }
         Ok(())

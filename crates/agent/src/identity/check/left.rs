@@ -9,12 +9,15 @@ use super::changes::Doer;
 use super::ranks::Rank;
 use super::{Check, State};
 use crate::Error;
-use crate::identity::notes::{Fact, Left, mark};
+use crate::identity::notes::{Fact, Left, Mark, mark};
 use crate::identity::opens::{HASHED_BYTES, Seen, is_code};
 use crate::identity::{Digest, Name};
 
 /// A stop or a restart waits for this work. Past this limit, files go by their sizes and times.
 const MOST_HASHED_BYTES: u64 = 64 << 20;
+
+/// Among a host's writes, this mark is gone only if its last attempt has ended with all of them recorded.
+pub const RUNNING: Mark = Mark::MAX / 3;
 
 impl State {
     /// The job has put something at this path.
@@ -39,6 +42,7 @@ impl Check {
             return;
         }
         let _ = self.catch_up(state);
+        state.removed.extend(state.has_started.then_some(RUNNING));
         std::mem::take(&mut state.removed).into_iter().for_each(|mark| state.note_left(mark, Left::Gone));
         let mut budget_bytes = MOST_HASHED_BYTES;
         for path in std::mem::take(&mut state.left_paths).into_iter().filter(|path| !self.inputs.is_output(path)) {

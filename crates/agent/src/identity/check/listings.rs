@@ -14,13 +14,10 @@ use super::own::Bond;
 use super::{Check, State};
 use crate::identity::facts::Facts;
 use crate::identity::hashing::{patiently, shows_absence};
-use crate::identity::names::names_in;
+use crate::identity::names::{PASSED_THROUGH, is_schedulers_log, names_in};
 use crate::identity::notes::{Fact, Mark, mark};
 use crate::system::container::real_path;
 use crate::{DiskWatch, Error};
-
-/// The pattern of a folder that a search has only passed through. Its names count unless the job works there.
-const PASSED_THROUGH: &str = "**";
 
 /// A listing's folder, and the steps of its pattern. There are several only if the first is `*` or `**`.
 fn split(path: &Path) -> (PathBuf, Vec<&OsStr>) {
@@ -103,6 +100,7 @@ impl Check {
             },
             excuses: vec![mark_of_name(real), real],
             is_of_name: true,
+            is_log: link.is_none() && path.ends_with("*") && gain.is_some_and(is_schedulers_log),
         };
         let losses = old.iter().filter(is_lost).map(|(_, real)| (*real, None));
         Ok(gains.map(|((_, real), name)| (*real, Some(&**name))).chain(losses).map(difference).collect())

@@ -6,7 +6,7 @@ use std::collections::HashSet;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use super::changes::mark_of_name;
+use super::changes::{Doer, mark_of_arrival, mark_of_name};
 use super::own::Bond;
 use super::ranks::Rank;
 use super::{Check, State};
@@ -29,6 +29,7 @@ pub struct Difference {
     pub refusal: Error,
     pub excuses: Vec<Mark>,
     pub is_of_name: bool,
+    pub is_log: bool,
 }
 
 impl Check {
@@ -115,11 +116,26 @@ impl Check {
 
     /// Asks again all that the ranks of an earlier launch have asked of names and sizes. Call at the start and the end.
     pub(super) fn check_looks(&self, state: &mut State, is_end: bool) -> Result<(), Error> {
-        let mut differences = Vec::new();
+        let (mut differences, mut unrecorded) = (Vec::new(), Vec::new());
+        let stands = |state: &State, one: &Difference| !one.excuses.iter().any(|mark| self.is_marked(state, *mark));
         let is_due =
             if is_end { self.memory.first_commit.get().is_some_and(Option::is_some) } else { !state.is_own_commit };
         for (path, (note, _)) in state.notes.iter().filter(|(_, (_, bond))| *bond == Bond::Inherited) {
             match note.fact {
+                Fact::Names { ref marks, .. } if !is_end && (is_due || !state.knows_all_names) => {
+                    let names = self.compare_names(state, path, marks, None)?;
+                    let is_jobs = |&(_, real): &(Mark, Mark)| {
+                        self.is_marked(state, real) || self.is_marked(state, mark_of_name(real))
+                    };
+                    // Where the job makes names, any other may be one that a crash has kept it from recording.
+                    if !state.knows_all_names
+                        && (marks.iter().any(is_jobs) || names.iter().any(|one| !stands(state, one)))
+                    {
+                        unrecorded.extend(names.iter().filter(|one| stands(state, one)).map(|one| one.excuses[0]));
+                    } else if is_due {
+                        differences.extend(names);
+                    }
+                }
                 _ if !is_due => {}
                 Fact::Size { bytes, real, once_by } => {
                     let is_flag = bytes <= Some(0)
@@ -129,15 +145,13 @@ impl Check {
                         differences.extend(self.compare_size(state, path, (bytes, real), counts)?);
                     }
                 }
-                Fact::Names { ref marks, .. } if !is_end => {
-                    differences.extend(self.compare_names(state, path, marks, None)?)
-                }
                 _ => {}
             }
         }
+        unrecorded.extend(differences.iter().filter(|one| one.is_log).map(|one| one.excuses[0]));
+        unrecorded.into_iter().for_each(|mark| self.claim(state, mark, Doer::default()));
         // A link that leads elsewhere says more than the size of what it leads to.
         differences.sort_by_key(|one| !one.is_of_name);
-        let stands = |state: &State, one: &Difference| !one.excuses.iter().any(|mark| self.is_marked(state, *mark));
         differences.retain(|one| stands(state, one));
         let excuses = HashSet::from_iter(differences.iter().flat_map(|one| one.excuses.iter().copied()));
         self.with_ranks(state, |state, ranks| self.ask(state, ranks, excuses, Duration::ZERO))?;
@@ -157,8 +171,14 @@ impl Check {
             return Ok(None);
         }
         // Bytes that come where the job has removed a file are not its work.
-        let excuses = [real].into_iter().chain((now <= Some(0)).then_some(mark_of_name(real))).collect();
-        Ok(Some(Difference { refusal: self.refuse().looked_at(&given, [old, now]), excuses, is_of_name: false }))
+        let excuses =
+            [real, mark_of_arrival(real)].into_iter().chain((now <= Some(0)).then_some(mark_of_name(real))).collect();
+        Ok(Some(Difference {
+            refusal: self.refuse().looked_at(&given, [old, now]),
+            excuses,
+            is_of_name: false,
+            is_log: false,
+        }))
     }
 
     /// A project may be staged in another folder at each launch, so the names that go with their folder do not count.

@@ -190,13 +190,13 @@ struct State {
     tries: HashMap<(u32, u32), Try>,
     /// By their real paths.
     kept: HashMap<PathBuf, Kept>,
-    /// The user's file to which each of these is a hard link that the job has made.
-    aliases: HashMap<PathBuf, Named>,
     /// Files of the job's own that it has added to after somebody else's edit.
     spoiled: HashSet<PathBuf>,
     /// The files to look at once all ranks have ended, and how many have.
     left_paths: BTreeSet<PathBuf>,
     ended_ranks: usize,
+    /// False if an agent may have died before it had recorded the names that its ranks made last.
+    knows_all_names: bool,
     /// The files of its own that the job has removed. Until then it may make one again, and its agent die unaware.
     removed: HashSet<Mark>,
     formerly_made: HashSet<u32>,

@@ -8,11 +8,12 @@ use std::path::{Path, PathBuf};
 
 use hashferry_control::Stamp;
 
+use super::left::RUNNING;
 use super::ranks::Rank;
 use super::{Check, State};
 use crate::Error;
 use crate::identity::hashing::{Digests, digest_of_size, patiently, unix_time};
-use crate::identity::notes::{Fact, Note, mark};
+use crate::identity::notes::{Fact, Left, Note, mark};
 use crate::identity::opens::{Change, HASHED_BYTES, Seen, Use, is_code};
 use crate::identity::stored::Item;
 use crate::identity::{Digest, former};
@@ -150,6 +151,9 @@ impl Check {
     /// Takes over the commit's notes, but for those of files that the job has written since.
     pub(super) fn review_notes(&self, state: &mut State) -> Result<(), Error> {
         state.writes = self.earlier_writes(state.committed_processes > 0);
+        let has_ended = state.writes.get(&RUNNING).is_some_and(|write| matches!(write.left, Left::Gone));
+        state.knows_all_names = has_ended && self.config.hosts.len() == 1;
+        state.note_left(RUNNING, Left::Unknown);
         for (path, Note { time, mut fact }) in std::mem::take(&mut state.committed_notes) {
             let is_written = state.writes.get(&mark(&path)).is_some_and(|write| write.time > time);
             match &mut fact {

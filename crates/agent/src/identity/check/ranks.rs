@@ -154,6 +154,7 @@ impl Check {
         if knows_all_writes {
             self.check_looks(state, false)?;
         }
+        self.keep_writes(state);
         state.has_started = true;
         Ok(())
     }

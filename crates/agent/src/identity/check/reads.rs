@@ -9,13 +9,11 @@ use std::path::{Path, PathBuf};
 use hashferry_control::{Stamp, path_from};
 use hashferry_protocol::CodeKind;
 
-use super::changes::mark_of_name;
 use super::ranks::Rank;
 use super::{Check, State};
 use crate::identity::hashing::is_newer;
 use crate::identity::inputs::Role;
-use crate::identity::notes::mark;
-use crate::identity::opens::{Named, Seen, Use, is_code, is_installed, library_name};
+use crate::identity::opens::{Seen, Use, is_code, is_installed, library_name};
 use crate::identity::place::Place;
 use crate::identity::{ABSENT, Digest, Entry, Name, PRESENT};
 use crate::{Error, system};
@@ -81,11 +79,6 @@ impl Check {
     pub(super) fn note_read(&self, state: &mut State, rank: &mut Rank, program: u32, seen: Seen) -> Result<(), Error> {
         self.settle_for(state, &seen)?;
         let (path, real) = (self.path_of(state, &seen.file), self.shorten(seen.file.real.as_ref()));
-        // A link whose source the job has removed is only a move.
-        let is_there = |file: &Named| !self.is_marked(state, mark_of_name(mark(self.shorten(file.real.as_ref()))));
-        if let Some(file) = state.aliases.get(real).cloned().filter(is_there) {
-            self.note_read(state, rank, program, Seen { file, ..seen.clone() })?;
-        }
         let is_program = |(_, stamp): &(PathBuf, Stamp)| *stamp == seen.stamp;
         if self.is_launchs_own(&seen.file) || rank.programs.first().is_some_and(is_program) {
             return Ok(());

@@ -233,8 +233,8 @@ impl Check {
         };
         for change in changes {
             let path = match change {
-                Change::Wrote(path) | Change::HardLinked(_, path) => path,
-                Change::Kept(path, bytes, _) if self.size_differs(path.as_ref(), *bytes) => path,
+                Change::Wrote(path) => path,
+                Change::Kept(path, old, _) if self.size_differs(path.as_ref(), old.bytes) => path,
                 Change::Moved(from, to) if written.contains(&short(from)) || self.is_marked(state, short(from)) => to,
                 _ => continue,
             };

@@ -125,6 +125,9 @@ impl Call {
 
     pub fn target(&self, (folder, path): At) -> io::Result<Target> {
         let folder = folder.map_or(libc::AT_FDCWD, |place| self.arguments[place] as c_int);
+        if self.arguments[path] == 0 && matches!(self.form, Form::Touch(_)) {
+            return Target::behind(self.thread, &format!("fd/{folder}"));
+        }
         Target::new(self.thread, folder, ptrace::text_at(self.thread, self.arguments[path])?.as_ref())
     }
 

@@ -38,7 +38,7 @@ impl Caller<'_> {
             }
             Form::HardLink(from, to) => {
                 let (from, to) = (target(from)?, target(to)?);
-                (self.plan_naming(&to, |old| old.is_none(), |new| hard_link(&from, new)), to)
+                (self.plan_naming(&to, |old| old.is_none(), |new| self.hard_link(&from, new)), to)
             }
             Form::Link(at) | Form::Make(at) | Form::Remove(at) => {
                 let (name, is_removal) = (target(at)?, matches!(call.form, Form::Remove(_)));
@@ -129,7 +129,7 @@ impl Caller<'_> {
         // A log may be opened in every step, and is the job's own from the second on.
         let is_hashed = self.is_new(("keep", &real), ()).is_some() || is_code(&real);
         let digest = if is_hashed { digest_of(&file.reach(), old.stamp.bytes).ok().flatten() } else { None };
-        Ok(Some(Plan { changes: vec![Change::Kept(real.into(), old.stamp.bytes, digest)], is_logged: false }))
+        Ok(Some(Plan { changes: vec![Change::Kept(real.into(), old.stamp, digest)], is_logged: false }))
     }
 
     fn plan_touch(&self, file: &Target) -> io::Result<Option<Plan>> {
@@ -170,6 +170,15 @@ impl Caller<'_> {
         self.owners().may_be_script(real) && !is_bytecode(real)
     }
 
+    /// Like a copy, the link is the job's own, and what it is made from has been read. That gets a new `ctime`.
+    fn hard_link(&self, from: &Target, to: OsString) -> io::Result<Vec<Change>> {
+        if from.file()?.is_some_and(|file| file.links == 0) || is_draft(&from.path) {
+            return Ok(vec![Change::Wrote(to)]);
+        }
+        self.with(from, self.read(from, Use::Read));
+        Ok(vec![Change::Wrote(to), Change::Touched(from.real_path()?.into())])
+    }
+
     /// Those of one file, or of all in a folder.
     fn moves(&self, from: &Target, to: OsString) -> io::Result<Vec<Change>> {
         let (reach, old) = (from.reach_name(), from.real_name()?);
@@ -191,18 +200,14 @@ impl Caller<'_> {
     }
 }
 
-fn hard_link(from: &Target, to: OsString) -> io::Result<Vec<Change>> {
-    let is_own = from.file()?.is_some_and(|file| file.links == 0) || is_draft(&from.path);
-    Ok(vec![if is_own { Change::Wrote(to) } else { Change::HardLinked(from.named(from.real_path()?), to) }])
-}
-
-/// Their paths from that folder.
+/// Their paths from that folder, and those of the folders within it.
 fn files_in(folder: &Path) -> Vec<PathBuf> {
     let (mut files, mut folders) = (Vec::new(), vec![PathBuf::new()]);
     while let Some(inner) = folders.pop() {
         for file in fs::read_dir(folder.join(&inner)).into_iter().flatten().flatten() {
             let is_folder = file.file_type().is_ok_and(|kind| kind.is_dir());
-            if is_folder { &mut folders } else { &mut files }.push(inner.join(file.file_name()));
+            folders.extend(is_folder.then(|| inner.join(file.file_name())));
+            files.push(inner.join(file.file_name()));
         }
     }
     files

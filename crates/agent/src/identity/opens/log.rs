@@ -88,11 +88,10 @@ pub enum What {
 pub enum Change {
     /// A file is new, or has lost all its old bytes.
     Wrote(OsString),
-    /// One has been opened only to be written, and still had so many bytes, with this digest.
-    Kept(OsString, u64, Option<Digest>),
+    /// One has been opened only to be written, and still had this stamp and digest.
+    Kept(OsString, Stamp, Option<Digest>),
     /// From the first path to the second.
     Moved(OsString, OsString),
-    HardLinked(Named, OsString),
     /// Its times or its mode have been set.
     Touched(OsString),
     /// This symbolic link is new.

@@ -19,7 +19,7 @@ use super::target::{Target, is_outside_too};
 use super::whose::{Owners, is_installers, is_of_python_or_hashferry, library_name, sources_of};
 use crate::identity::facts::Facts;
 use crate::identity::hashing::{is_unsettled, patiently, shorten, shows_absence};
-use crate::identity::names::names_in;
+use crate::identity::names::{PASSED_THROUGH, names_in};
 use crate::identity::{Digest, lock};
 use crate::system::container::{is_contained, own_link};
 
@@ -28,6 +28,9 @@ pub const HASHED_BYTES: u64 = 4 << 20;
 
 /// When so many files are known, all are forgotten, and are logged again at their next use.
 const MOST_KNOWN: usize = 1 << 14;
+
+/// These programs list a whole project to see what has changed in it, as when a solver asks for its own version.
+const WALKERS: [&str; 5] = ["git", "make", "gmake", "cmake", "ninja"];
 
 /// A program that has this open serves files to others.
 const FUSE: &str = "/dev/fuse";
@@ -51,6 +54,7 @@ pub(super) struct Knowledge {
     /// The programs that serve files, each with whether it is in a container.
     pub servers: HashMap<u32, bool>,
     pub solvers: HashSet<u32>,
+    walkers: HashSet<u32>,
 }
 
 /// It becomes known when it is dropped.
@@ -113,6 +117,9 @@ impl Caller<'_> {
         // No call names the interpreter of a script.
         if let Some(file) = self.decoded(Target::behind(self.thread, "exe")) {
             self.knowledge().pythons.note_file(self.program, &file.path, "python");
+            self.knowledge()
+                .walkers
+                .extend(WALKERS.iter().any(|name| file.path.ends_with(name)).then_some(self.program));
             self.with(&file, self.read(&file, Use::Run));
         }
         let mut descriptors = fs::read_dir(format!("/proc/{}/fd", self.thread)).into_iter().flatten().flatten();
@@ -253,7 +260,8 @@ impl Caller<'_> {
     fn list_unless_told(&self, folder: &Target) -> io::Result<()> {
         let real = folder.real_path().unwrap_or_else(|_| folder.path.clone());
         let has_told = self.knowledge().pythons.has_told_of(self.program, self.thread, &real);
-        if has_told { Ok(()) } else { self.list(folder, "*".as_ref()) }
+        let pattern = if self.knowledge().walkers.contains(&self.program) { PASSED_THROUGH } else { "*" };
+        if has_told { Ok(()) } else { self.list(folder, pattern.as_ref()) }
     }
 
     pub(super) fn list(&self, folder: &Target, pattern: &OsStr) -> io::Result<()> {

@@ -3,7 +3,7 @@
 //! The kernel drops such a signal unless the thread is traced. A traced thread is woken, so its wait fails with `EINTR`
 //! and its long write is cut short. Only on x86-64 does a tracer get to see that before the kernel has acted on it.
 
-use std::ffi::c_int;
+use std::ffi::{c_int, c_long};
 
 use super::Registers;
 use crate::system::proc_file::text;
@@ -27,7 +27,7 @@ pub fn undo_wake_up(thread: u32, signal: c_int) -> Option<Remainder> {
     let first = Registers::of(thread).ok().filter(|_| cfg!(target_arch = "x86_64"))?;
     let ((number, [_, start, bytes, flags, ..]), moved, mut next) = (first.call(), first.result(), first);
     // A `close` that has failed has still closed its descriptor.
-    if number >= 0 && number != libc::SYS_close && moved == -i64::from(libc::EINTR) {
+    if number >= 0 && number != libc::SYS_close && !has_deadline(first.call()) && moved == -i64::from(libc::EINTR) {
         next.set_result(ERESTARTNOHAND);
         next.give_to(thread);
     }
@@ -57,6 +57,18 @@ impl Remainder {
         self.registers.set_result(self.registers.result() + more);
         self.registers.give_to(thread);
         None
+    }
+}
+
+/// Such a call would wait for all of its time again, which would hold up the timers of an event loop.
+fn has_deadline((number, arguments): (c_long, [u64; 6])) -> bool {
+    const EPOLL_WAIT: c_long = 232;
+    match number {
+        EPOLL_WAIT | libc::SYS_epoll_pwait => arguments[3] as c_int >= 0,
+        libc::SYS_rt_sigtimedwait => arguments[2] != 0,
+        libc::SYS_epoll_pwait2 | libc::SYS_semtimedop => arguments[3] != 0,
+        libc::SYS_io_getevents => arguments[4] != 0,
+        _ => false,
     }
 }
 
