@@ -23,16 +23,19 @@ STEP = [{"pauli": "X0", "angle": 0.2}]
 
 @pytest.fixture
 def temporary_folders(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Path:
+    """A job that has grown leaves a file in the working folder too."""
+    monkeypatch.chdir(tmp_path)
     monkeypatch.setenv("TMPDIR", str(tmp_path))
     return tmp_path
 
 
 def assert_goes_on_only_with_its_folder(folders: Path) -> None:
-    (folder,) = folders.iterdir()
+    (folder,) = folders.glob("hashferry-*")
     with pytest.raises(InputError, match=f"give --dir {folder}"):
         PauliJob(JOB, 2)
     with PauliJob(JOB, 2, dir=folder) as job:
         assert job.steps == 1
+    assert list(folders.iterdir()) == [folder]
 
 
 def test_a_grown_job_that_was_stopped_does_not_start_anew(temporary_folders: Path) -> None:

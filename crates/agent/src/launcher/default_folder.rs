@@ -125,6 +125,13 @@ impl DefaultFolder {
         std::iter::from_fn(remove_next).collect()
     }
 
+    /// Removes a default folder, and what leads to it.
+    pub fn remove(dir: &Path) {
+        // What a kill leaves of the folder must neither be resumed nor bar a launch.
+        let _ = remove_marks(dir, |name| Bookmark::is_name(name) || Barrier::is_name(name));
+        let _ = fs::remove_dir_all(dir);
+    }
+
     pub(super) fn path(&self) -> &Path {
         &self.path
     }
@@ -147,10 +154,9 @@ impl Drop for DefaultFolder {
         last_resort::note_folder(None);
         if !self.is_kept {
             let _watch = DiskWatch::over(Some(&self.path), self.timeout);
-            // What a kill leaves of the folder must neither be resumed nor bar a launch.
-            let _ = remove_marks(&self.path, |name| Bookmark::is_name(name) || Barrier::is_name(name));
-            self.bookmark = None;
-            let _ = fs::remove_dir_all(&self.path);
+            // An open file would keep a folder on NFS.
+            self.bookmark.take().into_iter().for_each(Bookmark::remove);
+            Self::remove(&self.path);
         }
     }
 }

@@ -182,7 +182,7 @@ fn clear_up_after_driver(arguments: &Solve, mut error: Error) -> Error {
         ErrorKind::Resumable | ErrorKind::Failed if error.dir.as_deref().is_some_and(Barrier::is_any_in) => false,
         kind => is_unread() || (arguments.tidy && kind != ErrorKind::Resumable),
     };
-    let _ = error.dir.take_if(|_| is_driven && is_unwanted).map(std::fs::remove_dir_all);
+    error.dir.take_if(|_| is_driven && is_unwanted).inspect(|dir| DefaultFolder::remove(dir));
     error
 }
 
