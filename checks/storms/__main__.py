@@ -32,7 +32,7 @@ NEWS += ["parity covers", "is catching up"]
 
 def storm(trial: Trial, seconds: float) -> None:
     deadline = time.time() + seconds
-    trial.start(range(trial.count))
+    trial.start_new_job()
     trial.start_clients()
     while time.time() < deadline and not (trial.way == "serve" and trial.has_grown()):
         trial.wait(lambda: False, trial.draw.uniform(0, 1.5))

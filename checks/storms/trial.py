@@ -99,6 +99,13 @@ class Trial(Setting):
         lines = (each["line"] for each in self.since(0) if each["kind"] == "log" and each.get("life") == life)
         return self.is_mpi or any(map(EXCUSES.search, lines))
 
+    def start_new_job(self) -> None:
+        """A lone host that others could join must be told that its job is new. Earlier releases lack that command."""
+        if self.count == 1 and {"join", "listen"} & set(self.tags):
+            init = [str(self.binary), "init", f"--dir={self.disk(0).path}/state"]
+            subprocess.run(init, capture_output=True, check=False)
+        self.start(range(self.count))
+
     def start(self, hosts: Iterable[int]) -> None:
         for host in hosts:
             if host in self.launchers and not self.launchers[host].has_ended():
@@ -219,4 +226,4 @@ class Trial(Setting):
         self.steps_answered, self.is_ending, self.is_resized, self.committed = 0, False, False, 0
         self.launchers.clear()
         self.hosts, self.roles, self.joined_spares = list(range(self.count)), {}, 0
-        self.start(self.hosts)
+        self.start_new_job()
