@@ -11,6 +11,7 @@ from random import Random
 
 import jobs
 from hosts import Disk, shell
+
 from programs import EXAMPLES, LANGUAGES, Example, Hoard
 
 PACES = ["", "", "", "--commit-every 7", "--commit-every 40", "--commit-interval 1s"]

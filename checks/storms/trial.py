@@ -13,8 +13,9 @@ from random import Random
 
 from clients import Dialogue, keep_asking
 from hosts import Disk, Event, Launcher, Record, peak_bytes
-from programs import under_mpi
 from setting import Setting, Stuck
+
+from programs import under_mpi
 
 PATIENCE_S = 90
 EXCUSES = re.compile("has taken the place of|is not on the job's list|which has 0 B free")
