@@ -13,7 +13,8 @@ import numpy as np
 from hashferry._descent import Vector
 from hashferry._driver import MOST_GROWTH
 from hashferry._notes import noise_parameter
-from hashferry._surroundings import Surroundings, varied_gates
+from hashferry._strings import qubits_of
+from hashferry._surroundings import STRIDES, Surroundings, varied_gates
 
 # A build is up to so many radians away. Its slopes then lack only paths under about the cut-off over this.
 ASIDE = 0.05
@@ -21,7 +22,8 @@ ASIDE = 0.05
 # And up to this share of a parameter, or small angles would take far more terms. The slope floor sees to those at 0.
 MOST_SHARE = 0.25
 
-# Its multiples keep well apart modulo 1. Two moves of one size would leave equal angles equal, or undone ones undone.
+# Two moves of one size would leave equal angles equal, or undone ones undone. So parameters whose gates have the same
+# qubits go on by this, and each such group starts by a stride. Their multiples keep well apart modulo 1.
 GOLDEN_SECTION = (5**0.5 - 1) / 2
 
 # No build is trusted further, in radians. Growth cannot see the terms that nearly cancelled there.
@@ -43,6 +45,13 @@ class Angles:
         self._rates = {place: scale for place, scale, is_noise in sorted(gates) if is_noise}
         self._held = noise_parameter(fields)
         self._units = Surroundings(fields).units
+        self._shares = np.zeros(len(self._units))
+        latest: dict[frozenset[int], float] = {}
+        for gate in varied_gates(fields):
+            if self._shares[place := int(gate["parameter"])] == 0:
+                qubits = frozenset(qubits_of(gate))
+                latest[qubits] = latest.get(qubits, len(latest) * STRIDES[0]) + GOLDEN_SECTION
+                self._shares[place] = 1 - latest[qubits] % 1 / 2
         # Without one, no build lacks a slope that another has.
         self._has_cutoff = bool(fields.get("min_coefficient"))
 
@@ -64,7 +73,7 @@ class Angles:
         for place, scale in self._rates.items():
             # A negative rate would enlarge all errors.
             steps[place], ways[place] = ASIDE * self._units[place] * (place != self._held), np.sign(scale)
-        return np.asarray(point + ways * steps * (1 - np.arange(count) * GOLDEN_SECTION % 1 / 2), np.float64)
+        return np.asarray(point + ways * steps * self._shares, np.float64)
 
     def has_left(self, build: Vector, point: Vector) -> bool:
         """Whether a point may need terms that were too small at a build to ask, and so to show in its growth."""

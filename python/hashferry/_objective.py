@@ -24,7 +24,7 @@ from hashferry._driver import (
     job_text,
     plain_entries,
 )
-from hashferry._native import AccuracyWarning, InputError, UsageError, pauli_strings
+from hashferry._native import AccuracyWarning, BudgetError, InputError, UsageError, pauli_strings
 from hashferry._notes import noise_parameter
 from hashferry._strings import first_clash, in_blocks
 
@@ -75,13 +75,17 @@ class Objective(HasOwnRanks):
         self._last: Sample | None = None
         self._job: MovingJob | None = None
         self._angles, self._told_doubts = Angles(self._fields), set[str]()
-        self._built_at = self._point if self._shared_job is not None else self._angles.beside(self._point)
+        self._built_at = self._point
         # The point that the build is beside, if calls can use it, and the latest whose errors it has given.
         self._built_for: Vector | None = None
         self._judged: tuple[Vector, list[str]] | None = None
         self._has_own_gates = True
-        self._start(self._fields["gates"], self._built_at)
-        self._note_build_for(self._point)
+        if self._shared_job is None:
+            self._build_beside(self._fields["gates"], self._point, 0, is_first=True)
+            self._built_for = self._point
+        else:
+            self._start(self._fields["gates"], self._point)
+            self._note_build_at(self._point)
 
     def __getstate__(self) -> dict[str, Any]:
         """A copy has no build, and makes one when it needs it."""
@@ -112,8 +116,8 @@ class Objective(HasOwnRanks):
             if self._last is None or not np.array_equal(point, self._last.point):
                 found = self._sample_if_trusted(point)
                 if found is None:
-                    self._build(self._fields["gates"], self._angles.beside(point))
-                    self._note_build_for(point)
+                    self._build_beside(self._fields["gates"], point, 0)
+                    self._built_for = point
                     self._judge_build(point)
                     found = self._sample(point)
                 found.slopes[held] = 0
@@ -134,7 +138,7 @@ class Objective(HasOwnRanks):
             point = self._checked(self._point if parameters is None else parameters)
             if not (self._has_own_gates and np.array_equal(point, self._built_at)):
                 self._build(self._fields["gates"], point)
-                self._note_build_for(point)
+                self._note_build_at(point)
             self._point, found = point, vars(self._running().evaluate(self._padded(point)))
         of_slopes = (name for name in found if name.startswith("gradient") and found[name] is not None)
         return PauliResult(**{**found, **{name: found[name][: len(point)] for name in of_slopes}})
@@ -182,7 +186,7 @@ class Objective(HasOwnRanks):
         with self._own_lock():
             point, pool = self._checked(self._point if parameters is None else parameters), list(pool)
             gates = [gate for number, own in enumerate(pool, len(point)) for gate in self._rotations(own, number)]
-            self._build(self._joined(gates, at), np.append(self._angles.beside(point), np.zeros(len(pool))))
+            self._build_beside(self._joined(gates, at), point, len(pool))
             self._judge_build(point)
             self._point, found = point, self._sample(point)
             self._tell_doubts()
@@ -198,10 +202,9 @@ class Objective(HasOwnRanks):
             raise BadCallError(f"the generator's strings {clash} do not commute; add it in several steps")
         with self._own_lock():
             gates, point = self._joined(self._rotations(generator, len(self._point)), at), np.append(self._point, 0.0)
-            self._build(gates, np.append(self._angles.beside(self._point), 0.0))
+            self._build_beside(gates, self._point, 1)
             self._fields["gates"], self._point = gates, point
-            self._angles = Angles(self.fields)
-            self._note_build_for(point)
+            self._angles, self._built_for, self._has_own_gates = Angles(self.fields), point, True
 
     def _held_places(self, point: Vector) -> list[int]:
         """An optimiser would find any value by changing the noise."""
@@ -245,7 +248,22 @@ class Objective(HasOwnRanks):
             )
         return gates + own if at == "start" else own + gates
 
-    def _note_build_for(self, point: Vector) -> None:
+    def _build_beside(self, gates: list[Entry], point: Vector, zeros: int, *, is_first: bool = False) -> None:
+        """So many more parameters are 0. Where terms cancel, a build at the very point can be far smaller."""
+        beside, own = (np.append(numbers, np.zeros(zeros)) for numbers in (self._angles.beside(point), point))
+        try:
+            (self._start if is_first else self._build)(gates, beside)
+            self._built_at = beside
+        except BudgetError:
+            if np.array_equal(beside, own):
+                raise
+            (self._start if self._job is None else self._build)(gates, own)
+            self._built_at = own
+            text = "a build beside the point does not fit in memory, so the objective's gradient may lack slopes"
+            warnings.warn(text, AccuracyWarning, stacklevel=3)
+        self._has_own_gates = gates is self._fields["gates"]
+
+    def _note_build_at(self, point: Vector) -> None:
         """The latest build has the job's gates. One at the very point serves no calls, unless it could lack nothing."""
         self._has_own_gates = True
         self._built_for = point if np.array_equal(self._built_at, self._angles.beside(point)) else None

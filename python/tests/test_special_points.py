@@ -70,6 +70,24 @@ def test_optimisers_get_the_slopes_that_a_build_at_the_point_lacks(family) -> No
     assert (abs(stopped.gradient - right) <= stopped.gradient_estimated_error + 1e-8).all()
 
 
+@pytest.mark.filterwarnings("ignore::hashferry.AccuracyWarning")
+def test_equal_couplings_are_parted_however_their_parameters_are_numbered() -> None:
+    hops = [bond for first in (0, 1) for axis in "XY" for bond in bonds(axis, 16)[first::2]]
+    start = gates(sites("Y", 16), angle=0.7) + gates(bonds("Z", 16), angle=0.6) + gates(sites("X", 16), angle=0.5)
+    job = job_of(start + apart(hops), 30 * [0.05], sites("Z", 16), qubits=16, initial_state=[], min_coefficient=1e-4)
+    with hashferry.PauliJob(job | {"min_coefficient": None}, 1) as whole, hashferry.Objective(job, 1) as objective:
+        assert objective.gradient(job["parameters"]) == pytest.approx(whole(job["parameters"])[1], abs=0.1)
+
+
+def test_an_objective_builds_at_the_very_point_if_only_that_fits() -> None:
+    pairs = [f"Z{qubit} Z{(qubit + reach) % 40}" for reach in (1, 7) for qubit in range(40)]
+    step = gates(sites("X", 40), parameter=0) + gates(pairs, parameter=1)
+    job = job_of(8 * step, 2 * [np.pi / 2], ["Z3"], qubits=40, min_coefficient=1e-7)
+    with pytest.warns(hashferry.AccuracyWarning) as told, hashferry.Objective(job, 1, memory="16MiB") as objective:
+        assert abs(objective.value(job["parameters"])) in (pytest.approx(0), pytest.approx(1))
+    assert "does not fit" in str(told[0].message)
+
+
 def test_an_objective_has_the_slope_by_a_rate_of_0() -> None:
     there = gates(sites("X"), angle=0.6) + gates(bonds("Z"), angle=0.9)
     back = [gate | {"angle": -gate["angle"]} for gate in reversed(there)]

@@ -13,9 +13,6 @@ use super::{Allowance, Course, FINER, Halfway, MOST_LEFT_OUT, stretch};
 /// Reading a gate is about 16 units of work, which no pace can save. Terms are not probed if each has less than this for a gate.
 const LEAST_WORK_PER_GATE: u64 = 2;
 
-/// That of a string whose value is only a sample of many.
-const STRING_CUT_OFF: f64 = 0.01;
-
 /// Room for the probes of a circuit's [terms](hashferry_circuit::Circuit::term_values), one at a time.
 pub struct TermProbe {
     /// Each one's.
@@ -60,16 +57,16 @@ impl TermProbe {
         is_whole.then(|| self.beam.take_value(algebra)).transpose()
     }
 
-    /// The value of a string that meets this gate first, however much it loses.
+    /// The value of a string that meets this gate first, however much it loses under that cut-off.
     pub fn value_from(
         &mut self,
-        first_gate: usize,
+        (first_gate, cut_off): (usize, f64),
         (circuit, point): (&Circuit, &Point<'_>),
         key: &[u64],
         algebra: &mut dyn Algebra,
     ) -> Result<f64> {
         let norms = Norms { one: 1.0, two: 1.0, largest: 1.0, constant: 0.0 };
-        let course = Course { circuit, point, norms, directions: None, min_coefficient: FINER * STRING_CUT_OFF };
+        let course = Course { circuit, point, norms, directions: None, min_coefficient: FINER * cut_off };
         self.pass(course, (first_gate, key), algebra, |beam| beam.table.len() == 0)?;
         Ok(self.beam.take_value(algebra)?.value)
     }

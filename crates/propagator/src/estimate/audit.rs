@@ -9,6 +9,11 @@ use crate::{Algebra, Circuit, Point};
 /// What each string may grow to.
 const MOST_TERMS: usize = 256;
 
+/// A string is only a sample of many, so it has this cut-off. But it must follow steps as small as the one that dropped it, and
+/// takes this share of that sine if that is less.
+const CUT_OFF: f64 = 0.01;
+const SINE_SHARE: f64 = 0.25;
+
 /// So many standard errors of the sum are put down to chance.
 const CHANCE: f64 = 2.0;
 
@@ -34,7 +39,9 @@ pub fn run(
         let (mut probe, mut sums) = (TermProbe::of_strings(world, circuit.words(), MOST_TERMS)?, [0.0; 2]);
         for (draw, key) in sample.audited().filter(|(draw, _)| draw.priority > bar) {
             let weight = bar.max(draw.lost.abs());
-            let seen = weight.copysign(draw.lost) * probe.value_from(draw.gate + 1, (circuit, point), key, algebra)?;
+            let sine = libm::sin(point.radians()(circuit.angles(draw.gate..draw.gate + 1)?[0])).abs();
+            let start = (draw.gate + 1, CUT_OFF.min(SINE_SHARE * sine));
+            let seen = weight.copysign(draw.lost) * probe.value_from(start, (circuit, point), key, algebra)?;
             sums = [sums[0] + seen, sums[1] + seen * seen * (1.0 - draw.lost.abs() / weight)];
         }
         Ok(sums)

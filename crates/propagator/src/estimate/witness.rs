@@ -12,14 +12,18 @@ use zerocopy::IntoBytes;
 use super::of_build::error_of;
 use crate::afresh::Keeping;
 use crate::dealt::pieces;
-use crate::limits::STAGE_GATES;
-use crate::{Accuracy, Algebra, Evaluations, MOST_GROWTH, Point, Propagation, Propagator, log};
+use crate::{Accuracy, Algebra, Evaluations, Gate, MOST_GROWTH, Point, Propagation, Propagator, log};
 
 /// The witness is between a half and all of so many radians away. It sees a slope's paths down to a cut-off over this.
 const ASIDE: f64 = 0.05;
 
-/// Its multiples keep well apart modulo 1. Two moves of one size would leave equal angles equal, or undone ones undone.
+/// Two moves of one size would leave equal angles equal, or undone ones undone. So parameters whose gates have the same bits go
+/// on by the first of these, and each such group starts by the second. Their multiples keep well apart modulo 1.
 const GOLDEN_SECTION: f64 = 0.618_033_988_749_894_9;
+const STRIDE: f64 = 0.754_877_666_246_692_7;
+
+/// The groups are hashed into so many.
+const CELLS: usize = 4096;
 
 /// The witness lacks some paths too, so a slope is taken to be off by so many times its gap to it.
 const GAP_WEIGHT: f64 = 2.0;
@@ -41,6 +45,8 @@ struct Gates {
     largest_scale: f64,
     /// That of a rate, or 0.
     scale_of_rate: f64,
+    /// Modulo 1, how much of its step it leaves out.
+    place: f64,
 }
 
 /// Where the witness is built.
@@ -60,18 +66,31 @@ impl<A: Algebra> Propagator<A> {
         let directions = Directions::new(world, circuit, self.estimator.bounds())?;
         let (own, mut all) = (self.point.loaded(), Buffer::<Gates>::zeroed(world.budget(), count)?);
         let own = own.in_memory().expect("it was loaded");
-        for first in (0..circuit.gate_count()).step_by(STAGE_GATES) {
-            for angle in circuit.angles(first..circuit.gate_count().min(first + STAGE_GATES))? {
-                let Some((index, scale)) = angle.parameter() else { continue };
-                let gates = &mut all[index as usize];
-                gates.largest_scale = gates.largest_scale.max(scale.abs());
-                if angle.is_rate() {
-                    gates.scale_of_rate = scale;
-                } else {
-                    gates.largest_sine = gates.largest_sine.max(libm::sin(angle.at(own)).abs());
+        let (mut places, mut bits) = (Buffer::<f64>::zeroed(world.budget(), CELLS)?, Vec::new());
+        let mut next_place = 0.0;
+        circuit.each_gate(0..circuit.gate_count(), |Gate { shift, test, angle }| {
+            let Some((index, scale)) = angle.parameter() else { return };
+            let gates = &mut all[index as usize];
+            if gates.place == 0.0 {
+                bits.clear();
+                bits.extend(shift.iter().chain(test).copied());
+                bits.sort_unstable();
+                bits.dedup();
+                let latest = &mut places[xxh3_64(bits.as_bytes()) as usize % CELLS];
+                if *latest == 0.0 {
+                    next_place += STRIDE;
+                    *latest = next_place;
                 }
+                *latest += GOLDEN_SECTION;
+                gates.place = *latest;
             }
-        }
+            gates.largest_scale = gates.largest_scale.max(scale.abs());
+            if angle.is_rate() {
+                gates.scale_of_rate = scale;
+            } else {
+                gates.largest_sine = gates.largest_sine.max(libm::sin(angle.at(own)).abs());
+            }
+        })?;
         // Many small gates of one parameter share the turn, but each of those at an ordinary angle must move by itself.
         let step = |(gates, parameter): (&Gates, u64)| {
             let step = ASIDE * directions.depth(parameter).recip().max(gates.largest_sine / gates.largest_scale);
@@ -79,7 +98,7 @@ impl<A: Algebra> Propagator<A> {
         };
         let steps = Vec::from_iter(all.iter().zip(0..).map(step));
         let moved = |parameter: usize| {
-            let share = 1.0 - (parameter as f64 * GOLDEN_SECTION).fract() / 2.0;
+            let share = 1.0 - all[parameter].place.fract() / 2.0;
             // A negative rate would enlarge all errors.
             let rate = all[parameter].scale_of_rate;
             let is_down = if rate == 0.0 { xxh3_64((parameter as u64).as_bytes()) & 1 == 1 } else { rate < 0.0 };

@@ -130,6 +130,20 @@ fn every_estimate_covers_its_value_and_its_slopes() {
     assert!(covered[0] >= 8 && covered[1] >= 3, "only {covered:?} wrong values and gradients have a useful estimate");
 }
 
+/// The spin is swapped on after each small step, so no two dropped contributions have one key.
+#[test]
+fn an_estimate_follows_small_steps_of_a_spin_that_moves() {
+    let step = |site: usize| {
+        let swap = ["X", "Y", "Z"].map(|axis| format!("{axis}{site} {axis}{}", site + 1));
+        [gates(&[format!("X{site}")], json!({"angle": 0.005})), gates(&swap, json!({"angle": FRAC_PI_2}))].concat()
+    };
+    let fields = json!({"initial_state": [], "min_coefficient": 0.02, "error_terms": 1});
+    let answer = solve(&job(with(file(61, &Vec::from_iter((0..60).map(step)), "Z60", &[]), fields)), 2);
+    let found = &results(&answer).2[0];
+    let (off, estimate) = ((found.value - 0.3f64.cos()).abs(), found.estimate.as_ref().unwrap().0);
+    assert!(off > 0.04 && estimate.error.is_none_or(|error| error >= off), "{estimate:?} for {off}");
+}
+
 /// Their values are right to rounding.
 fn finely_cut_answers() -> impl Iterator<Item = (Expectation, f64)> {
     (0..).zip(CANCELLING.into_iter().cycle().take(12)).map(|(seed, family)| {
