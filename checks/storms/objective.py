@@ -38,10 +38,19 @@ def wrong_calls(
     calls: list[Answer], pool: list[list[jobs.Job]], new: Path, trusted: Path, folder: Path
 ) -> Iterator[str]:
     """Each call must have the answer of a job at the latest build's point. That of `evaluate` is the call's own."""
-    builds = 0
+    builds, built_at = 0, calls[0]["built_at"]
     for number, call in enumerate(calls):
         job, point = call["fields"], call["fields"]["parameters"]
         SEEN[call["call"] + " that builds" * (call["builds"] > builds)] += 1
+        if call["builds"] == builds:
+            is_in_place = call["built_at"] == built_at
+        else:
+            # A parameter moves by a quarter of itself at most, unless it is a rate's.
+            rates = {gate.get("parameter") for gate in job["gates"] if "noise" in gate}
+            moves = enumerate(zip(point, call["built_at"], strict=False))
+            is_in_place = all(abs(at - own) <= 0.2501 * abs(own) for place, (own, at) in moves if place not in rates)
+        yield from [f"WRONG place of the build in call {number}"] * (not is_in_place)
+        built_at = call["built_at"]
         built, builds = job | {"parameters": point if call["call"] == "evaluate" else call["built_at"]}, call["builds"]
         if call["call"] == "pool":
             gates = [{"pauli": term["pauli"], "parameter": len(point) + at} for at, (term,) in enumerate(pool)]

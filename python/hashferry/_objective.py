@@ -90,7 +90,8 @@ class Objective(HasOwnRanks):
     def __getstate__(self) -> dict[str, Any]:
         """A copy has no build, and makes one when it needs it."""
         lacks_build = {"_built_for": None, "_last": None, "_judged": None, "_has_own_gates": False}
-        return {**super().__getstate__(), **lacks_build, "_is_copy": True}
+        own = {"_fields": dict(self._fields), "_told_doubts": set(self._told_doubts)}
+        return {**super().__getstate__(), **lacks_build, **own, "_is_copy": True}
 
     @property
     def parameters(self) -> Vector:

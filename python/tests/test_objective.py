@@ -152,6 +152,13 @@ def test_it_builds_again_on_several_hosts_which_have_the_plain_job(monkeypatch: 
                 other.kill()
 
 
+def test_a_gate_that_a_copy_gains_stays_out_of_the_original() -> None:
+    job = chain(3, 1, min_coefficient=1e-9)
+    with hashferry.Objective(job, 1) as energy, copy.copy(energy) as other:
+        other.add(generator("Y0"), at="end")
+        assert energy.fields["gates"] == job["gates"] == other.fields["gates"][:-1]
+
+
 def test_mistakes_are_named_and_change_nothing(tmp_path) -> None:
     job = chain(3, 1, min_coefficient=1e-9)
     with pytest.raises(hashferry.UsageError, match="no gradient"):
