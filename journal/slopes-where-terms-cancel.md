@@ -30,7 +30,8 @@ A weight of 1 is the best for its pairs, but needs 16 more bytes in every row an
 ## What the product does
 
 **`Objective` and `minimize` take their slopes from a build beside the point.** An `Objective` always builds there. Building at the point first and asking the probe would cost two builds wherever the probe is too small, as in any large job.
-A parameter moves by at most a quarter of itself, since small angles would otherwise take far more terms, and the slope floor sees to those at 0. The moves' sizes follow the golden section. Random ones had left two equal couplings nearly equal.
+A parameter moves by at most a quarter of itself, since small angles would otherwise take far more terms, and the slope floor sees to those at 0. The moves' sizes follow the golden section. Random ones had left two equal couplings nearly equal, and so had the section over all parameters, where it now runs over those with the same qubits.
+A start at quarter turns can take nine times the memory beside it. If that does not fit, the `Objective` builds at the point and warns.
 
 On 33 drawn circuits of 4 to 12 qubits, of which 27 are from families that start where terms cancel, with 60 calls of L-BFGS-B each:
 

@@ -14,7 +14,7 @@ Under a weight limit alone the search still ends where truncation leads it, sinc
 
 **A wrong guess.** I first read a new build's errors at the caller's point. A build with an angle of 0 that drops nothing is blind, so that point counted as strayed, and right slopes got a warning. They are now read at the build's own point, whose pass the growth needs anyway.
 
-**Tests.** All seven of `python/tests/test_special_points.py` fail on 0.3.0.
+**Tests.** Seven of `python/tests/test_special_points.py` fail on 0.3.0. The other two, of parameters' numbers and of a build that does not fit, fail on the fix's first form.
 
-**Cost.** On 33 drawn searches, 1.6 times the builds and 1.1 to 1.7 times the time. Where terms cancel, a build has about twice the pairs. `evaluate` takes a build of its own even at the first point, and `minimize` one more at its end.
+**Cost.** On 33 drawn searches, 1.6 times the builds and 1.1 to 1.7 times the time. Where terms cancel, a build has about twice the pairs, and far more if all angles are quarter turns. `evaluate` takes a build of its own even at the first point, and `minimize` one more at its end.
 Values differ within the truncation from those of a `PauliJob` at the same point. A `dir` of 0.3.0 is built in once more.
