@@ -38,3 +38,5 @@ Two tests in `moved_saves.rs` had asserted the loss, and now assert that the sav
 | 0.3.0 had made the save. | With no note, any number of folders was enough. | The length of the old list stands for the number. |
 
 Their tests are the three `so_it_does_if_…` in `kept_saves.rs`, and `nor_may_a_launch_without_one_of_its_hosts_then_pass_the_save_over` in `inherited_saves.rs`.
+
+The fix had also made a launch wait for a host that was lost before the save. A host that the notes leave out is no longer waited for. It still is if they are incomplete, if hosts have been renamed, or if an attempt has resumed from that save.

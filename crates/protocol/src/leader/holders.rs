@@ -99,6 +99,17 @@ fn unlisted_holders(config: &Config, save: Commit, works: &Works<'_>) -> BTreeSe
     unlisted
 }
 
+/// All that hold a part of a save, if the notes name them as this list does, and no later attempt can have moved it.
+fn noted_holders<'a>(config: &Config, save: Commit, works: &Works<'a>) -> Option<BTreeSet<&'a str>> {
+    let noting = works.iter().filter(|(report, _)| report.standing.save.is_some_and(|it| it.new.epoch == save.epoch));
+    let notes = Vec::from_iter(noting.filter_map(|(_, work)| work.findings.save_note.as_ref()));
+    let names = BTreeSet::from_iter(notes.iter().flat_map(|note| &note.neighbours).map(String::as_str));
+    let listed = config.hosts.iter().filter(|host| names.contains(host.as_str())).count();
+    let is_exact = notes.iter().all(|note| [names.len(), listed] == [note.holders.into(); 2]);
+    let is_unmoved = works.iter().all(|(_, work)| work.findings.later_attempt.is_none());
+    (!notes.is_empty() && is_exact && is_unmoved).then_some(names)
+}
+
 impl Attempt {
     /// Makes lenders of the machines that are left out, and may hold a part of this save.
     pub(super) fn ask_holders(&mut self, save: Commit, membership: &Membership, now: Duration) {
@@ -122,11 +133,13 @@ impl Attempt {
         let heard = membership.fresh(now, self.config.lull());
         let heard = BTreeMap::from_iter(heard.map(|report| (report.from.machine, report)));
         let mut unread = Vec::from_iter(works.iter().map(|(it, work)| (it.from.machine, &work.findings.unread_save)));
+        let holders = noted_holders(&self.config, save, works);
         for machine in self.away().into_iter().filter(|it| directive.drained.iter().all(|gone| gone.machine != *it)) {
             let report = heard.get(&machine);
             match report.and_then(|report| self.answer_of(report, save)) {
                 Some(loan) => unread.push((machine, &loan.unread_save)),
                 None if report.is_some_and(|report| !may_hold(report, save)) => {}
+                None if holders.as_ref().is_some_and(|names| !names.contains(self.config.host(machine))) => {}
                 None => _ = self.doubts.absent.insert(machine),
             }
         }

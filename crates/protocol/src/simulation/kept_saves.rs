@@ -218,6 +218,24 @@ fn so_it_does_if_an_earlier_release_has_noted_no_holders() {
 }
 
 #[test]
+fn it_does_not_wait_for_a_host_that_was_lost_before_the_save() {
+    assert_pass(0..4, |seed| {
+        let mut world = World::new(seed, 7, 14, Pace::Timed);
+        world.work_time = ROUND;
+        world.boot_all();
+        world.commit_more(1);
+        world.destroy(6);
+        world.next_start();
+        world.save_far_ahead()?;
+        world.black_out();
+        world.destroy(seed as u16);
+        world.config.max_restarts = 2;
+        (0..6).for_each(|machine| world.boot(machine));
+        world.start_from(world.reported_safe_point()).map(drop)
+    });
+}
+
+#[test]
 fn a_stop_does_not_sit_out_that_wait() {
     let mut world = with_uncovered_save(1, 7, true).unwrap();
     (world.config.timeout, world.config.max_restarts) = (600 * TIMEOUT, 2);
