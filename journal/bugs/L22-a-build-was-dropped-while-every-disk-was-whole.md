@@ -40,3 +40,6 @@ Two tests in `moved_saves.rs` had asserted the loss, and now assert that the sav
 Their tests are the three `so_it_does_if_…` in `kept_saves.rs`, and `nor_may_a_launch_without_one_of_its_hosts_then_pass_the_save_over` in `inherited_saves.rs`.
 
 The fix had also made a launch wait for a host that was lost before the save. A host that the notes leave out is no longer waited for. It still is if they are incomplete, if hosts have been renamed, or if an attempt has resumed from that save.
+
+**At `plan`'s disk.** Twelve builds of `ising-1m` on 4 to 8 hosts had up to three pauses or kills of one or two hosts each, on `disk_bytes` or four fifths of it. None went back behind its parity, and all finished.
+One, on four hosts with a rank each, filled an heir's disk after the build. It had warned that it could save no more, the returning host was not taken in meanwhile, and the full host was left out at no loss. That was not traced. `disk_bytes_after_a_loss` is the size for a take-over.
