@@ -18,7 +18,9 @@ And it missed six swaps, among them `pair = pair[::-1]`, a swap in a method or i
 | Refuse any name that comes to lead to another handle | A step may set a scratch attribute before it reads it. |
 | Swap the names again when resuming | The places have no lasting names. |
 
-**What stays** is a swap by a step that also has lasting names for both handles. It changes the same names in the same way as the sound solvers above, and differs only in reading a name before it writes it. That is a known bug, with an expected failure.
+A second such model found that filling a slot, or deleting an attribute, moved the handles behind it up or down, and so passed for a swap. A member's place now includes the number of members.
+
+**What stays** is a swap of two holders that are built differently, and one by a step that also has lasting names for both handles. It changes the same names in the same way as the sound solvers above, and differs only in reading a name before it writes it. That is a known bug, with an expected failure.
 
 **Tests.** `test_a_step_may_not_swap_names_for_declared_state` has 14 ways to swap, in two kinds of section. 0.3.0 refuses no swap. `test_names_may_be_swapped_between_steps_or_within_one` and `test_a_step_may_choose_among_lasting_names_in_any_way` hold the sound forms.
 

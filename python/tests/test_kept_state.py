@@ -142,11 +142,12 @@ def test_a_step_may_not_swap_names_for_declared_state(way, section):
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a known issue: it may be choosing among those")
-def test_nor_may_a_step_that_has_lasting_names_for_that_state_too():
+@pytest.mark.parametrize("are_unlike", [False, True])
+def test_nor_may_a_step_that_has_lasting_names_for_that_state_too(are_unlike):
     def solver(world):
         both = [Variable.own(world, name, 1) for name in ("old", "new")]
-        swap = by_cells(*both)
-        world.steps(2, lambda _: both and swap())
+        swap = by_cells(Slotted(both[0], 0), {"column": both[1]}) if are_unlike else by_cells(*both)
+        world.steps(2, swap if are_unlike else lambda _: both and swap())
 
     with pytest.raises(UsageError, match="has swapped names"):
         run_in_threads(1, solver)
@@ -166,6 +167,18 @@ def test_a_step_may_choose_among_lasting_names_in_any_way():
         return world.once(lambda: both[0].value)
 
     assert run_in_threads(1, solver) == [16]
+
+
+def test_a_step_may_fill_a_slot_or_delete_an_attribute_beside_handles():
+    class Cached:
+        __slots__ = ("cache", "first", "second")
+
+    def solver(world):
+        own = Cached()
+        own.first, own.second = (Variable.own(world, name, 1) for name in ("first", "second"))
+        world.steps(4, lambda number: delattr(own, "cache") if number % 2 else setattr(own, "cache", [0]))
+
+    run_in_threads(1, solver)
 
 
 def test_names_may_be_swapped_between_steps_or_within_one():

@@ -102,14 +102,17 @@ impl<'py> Search<'py> {
     fn open(&mut self, number: usize) -> PyResult<()> {
         let Found { object, path, rarity } = self.objects[number].clone();
         let references = references(&object)?;
-        let rarity = rarity.saturating_mul(references.len() + 1);
+        let count = references.len();
+        let rarity = rarity.saturating_mul(count + 1);
         for (holder, key, value) in references {
             if is_passed_over(&value) {
                 continue;
             }
             let name = match &key {
                 Key::Item(key) => name_of(key.bind(object.py()))?,
-                Key::Member(place) | Key::Fixed(place) => *place as u64,
+                // Members move up or down when an attribute comes or goes, and that is no swap.
+                Key::Member(place) => ((count as u64) << 32) + *place as u64,
+                Key::Fixed(place) => *place as u64,
             };
             let path = xxh3_64_with_seed(&name.to_le_bytes(), path);
             let (to, has_handle) = (self.number_of(&value, path, rarity), is_handle(&value));
