@@ -50,7 +50,7 @@ pub use hashferry_protocol::{
     Event, Fault, Fill, HostList, HostView, Intake, Outcome, Outlook, Overview, Pace, Progress, Rebuild, Role, Shares,
     State, Status,
 };
-pub use identity::{Inputs, TRACER_ROLE, serve_tracer, watch};
+pub use identity::{Inputs, TRACER_ROLE, repeated_stdin, serve_tracer, watch};
 pub use launch::{Entrance, Hosts, Launch, Placement, Reckoning, SharedOutlook};
 pub use launcher::{
     Barrier, DefaultFolder, exit_on_early_signals, init, make_room_for_files, run, serve_child, settle_hosts,

@@ -17,6 +17,7 @@ mod notes;
 mod opens;
 mod place;
 mod refusals;
+mod repeated;
 mod source;
 mod spool;
 mod stdin;
@@ -30,6 +31,7 @@ pub use check::{Check, Memory};
 use hashferry_protocol::{Digest, Entry, Name};
 pub use inputs::{HASH_SEED, Inputs, hash_seed};
 pub use opens::{CANNOT_START, TRACER_ROLE, WATCH_ROLE, are_inputs_named, serve_tracer, watch};
+pub use repeated::repeated_stdin;
 pub use source::{adopt_stdin, keep_stdin, note_stop, stdin_files};
 pub use stored::forget_accepted_after;
 

@@ -5,7 +5,7 @@ use std::ffi::OsStr;
 use std::fs;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
-use std::process::{Command, Stdio};
+use std::process::Command;
 
 use hashferry::engine::REHEARSAL_FILES;
 use hashferry_control::{REHEARSAL_STOP, env};
@@ -93,12 +93,13 @@ fn run(arguments: &TestResume, outputs: &[&Path], folder: &Path, every: u64, exp
     }
     launch.args(inputs_named.then_some("--inputs-named"));
     launch.args(outputs.iter().flat_map(|path| ["--output".as_ref(), path.as_os_str()]));
-    launch.arg("--").args(&arguments.command).stdin(Stdio::inherit());
+    launch.arg("--").args(&arguments.command);
     launch.env(env::REHEARSAL, format!("{every} {}", traces.display()));
     let (mut printed, mut published) = (None, None);
     // A solver with its own safe points may pass some of them again after each restart.
     for restarts in 0..=2 * expected_restarts + 2 {
-        let output = launch.output().map_err(|error| failed(format!("cannot launch the solver: {error}")))?;
+        let output = hashferry_agent::repeated_stdin().and_then(|input| launch.stdin(input).output());
+        let output = output.map_err(|error| failed(format!("cannot launch the solver: {error}")))?;
         let log = String::from_utf8_lossy(&output.stderr);
         if !output.status.success() {
             let last = read_trace(traces.join("0")).pop().filter(|_| restarts > 0);

@@ -43,6 +43,13 @@ fn results_that_are_no_text_are_compared_too() {
 }
 
 #[test]
+fn every_run_of_a_rehearsal_reads_a_pipe_from_its_start() {
+    let (scratch, command) = (Scratch::new(), format!("test-resume -n 1 -- {}", example("rehearsed")));
+    let shell = "mkfifo pipe; { echo 5 > pipe & }; exec < pipe";
+    Running::start(&mut scratch.command_after(shell, &command)).finish().expect(0, &[]);
+}
+
+#[test]
 fn state_moves_to_any_number_of_processes_and_builds_run_again() {
     let (scratch, solver) = (Scratch::new(), format!("{} everything", example("stepping")));
     let right = scratch.run(&format!("run -n 1 --no-commit -- {solver}")).expect(0, &[]).stdout;
