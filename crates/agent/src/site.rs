@@ -20,7 +20,7 @@ use crate::system::{Cores, Cpus};
 use crate::{Launch, Pace, Placement};
 
 /// Of what agents and routers say to each other. Hosts that differ in it form no job.
-const GOSSIP_VERSION: u32 = 9;
+const GOSSIP_VERSION: u32 = 10;
 
 const RELEASE: (&str, u32, u32) = (env!("CARGO_PKG_VERSION"), PROTOCOL_VERSION, GOSSIP_VERSION);
 

@@ -40,7 +40,7 @@ pub use streams::{Blocking, make_durable, write_whole};
 pub use written::{WrittenFile, is_local};
 
 /// Changes whenever a message or the board does, so that a rank and an agent of different builds refuse each other.
-pub const PROTOCOL_VERSION: u32 = 17;
+pub const PROTOCOL_VERSION: u32 = 18;
 
 /// The stream in which a few ranks keep the requests that a new build would need, each as postcard's bytes. An empty one means nothing.
 pub const RECAP_STREAM: &str = "recap";
