@@ -8,7 +8,7 @@ use serde_json::json;
 use super::machines::Cluster;
 use super::namespace::Namespace;
 use super::rebuilds::{POINT, ask};
-use super::{TIMEOUT, assert_resumed, kill_everything, wait_for_attempt, wait_for_commit};
+use super::{Log, TIMEOUT, assert_resumed, kill_everything, wait_for_attempt, wait_for_commit};
 use crate::own_solvers::example;
 use crate::support::{Port, Running, Scratch, result_bits};
 
@@ -80,9 +80,13 @@ fn a_host_that_has_been_replaced_is_turned_away_when_it_wakes_or_is_launched_aga
 #[test]
 fn a_spare_joins_two_hosts_which_then_survive_a_loss() {
     for (shared, options, dir) in [(None, "", "new"), (Some("state"), "--shared-storage", "state")] {
-        let mut cluster = Cluster::start_in(shared, 2, &format!("{TIMEOUT} {options}"));
+        let mut cluster = Cluster::new(shared, 2, &format!("{TIMEOUT} {options}"));
+        cluster.launch_on_leash();
         let mut spare = cluster.start_joiner(9, &format!("--join-as spare --dir {dir}"));
-        wait_for_attempt(&mut spare, 1);
+        cluster.runs[0].as_mut().unwrap().wait_for("a commit with the spare", |_| {
+            let log = spare.stderr();
+            (Log(&log).starts().count() > 0 && Log(&log).is_committing()).then_some(())
+        });
         assert!(spare.family().iter().all(|process| process.rank.is_none()));
         cluster.kill(0);
         spare.rank(0);

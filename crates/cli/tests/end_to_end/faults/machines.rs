@@ -51,10 +51,20 @@ impl Cluster {
         self.runs.last_mut().unwrap().as_mut().unwrap()
     }
 
-    pub fn boot(&mut self, machine: usize, options: &str) {
+    fn command_of(&self, machine: usize, options: &str) -> String {
         let dir = self.shared.map_or(format!("disk-{machine}"), String::from);
-        let command = format!("{} --machine {machine} --dir {dir} {options}", self.command);
-        self.runs[machine] = Some(self.scratch.start(&command));
+        format!("{} --machine {machine} --dir {dir} {options}", self.command)
+    }
+
+    pub fn boot(&mut self, machine: usize, options: &str) {
+        self.runs[machine] = Some(self.scratch.start(&self.command_of(machine, options)));
+    }
+
+    /// Like [`launch`](Self::launch), but the job moves on only while the test waits on its first machine.
+    pub fn launch_on_leash(&mut self) {
+        (1..self.runs.len()).for_each(|machine| self.boot(machine, ""));
+        let first = self.scratch.start_on_leash(&self.command_of(0, ""));
+        wait_for_commit(self.runs[0].insert(first));
     }
 
     pub fn kill(&mut self, machine: usize) {
