@@ -75,7 +75,7 @@ P is the number of processes, or *ranks*. `ising-91m` is the main job, with 91 m
 
 - **Input:** [job files](job-files.md), [checking the converters](checking-the-converters.md), [Clifford gates and fermions](absorbing-cliffords.md), [quarter turns](absorbing-quarter-turns.md), [preparing the state](preparing-the-state.md), [noise](noise.md)
 - **Truncation:** [a limit on the terms](max-terms.md), [a ladder of cut-offs](a-ladder-of-cut-offs.md), [blocks that keep the number of particles](blocks.md), [the slopes of small angles](slopes-of-small-angles.md), [one set of rules for all releases](one-set-of-rules.md)
-- **Errors:** [an error for each evaluation](every-answer-has-an-error.md), [how errors reach the user](errors-in-answers.md), [noticing a stale build](noticing-a-stale-build.md), [propagating afresh](propagating-afresh.md)
+- **Errors:** [an error for each evaluation](every-answer-has-an-error.md), [how errors reach the user](errors-in-answers.md), [noticing a stale build](noticing-a-stale-build.md), [propagating afresh](propagating-afresh.md), [estimates from their own evidence](estimates-from-their-own-evidence.md), [slopes where terms cancel](slopes-where-terms-cancel.md)
 - **Output:** [overlaps, OTOCs and weights](readouts.md), [every term's value](term-values.md), [the operator's files](operator-files.md), [the time left](pauli-time-left.md)
 - **Optimising and growing:** [`minimize`](minimize.md), [an objective for any optimiser](an-objective.md), [where a step goes](where-a-step-goes.md), [keeping a job's steps](keeping-what-was-answered.md)
 
@@ -89,18 +89,18 @@ P is the number of processes, or *ranks*. `ising-91m` is the main job, with 91 m
 
 - **Cuts:** [agreeing on where to cut](safe-points.md), [an image or a journal](image-or-journal.md) (since then, [the propagator saves only images](the-propagator-keeps-no-journal.md)), [commits that share the shelf's bytes](commits-share-the-shelf.md), [ranks that write those bytes themselves](ranks-write-deposits.md)
 - **The pace:** [why no simpler rule would do](one-rule-for-commits.md), [cuts that outgrow their price](cuts-that-outgrow-their-price.md), [copies that travel ahead](saving-full-machines.md) (replaced by local saves, 15), [the disk after the build](the-disk-after-the-build.md)
-- **Resuming:** [restoring only what the next step needs](lazy-restores.md), [catching up behind the job](catching-up-behind.md), [building again when both copies are lost](building-again.md)
-- **Folders:** [put back from a backup](folders-put-back.md), [locks on shared storage](folder-locks.md)
+- **Resuming:** [restoring only what the next step needs](lazy-restores.md), [catching up behind the job](catching-up-behind.md), [building again when both copies are lost](building-again.md), [judging a save](judging-a-save.md), [words that work once](words-that-work-once.md)
+- **Folders:** [put back from a backup](folders-put-back.md), [locks on shared storage](folder-locks.md), [showing that a host sees the shared storage](showing-the-shared-storage.md)
 
 ### Hosts and launches
 
 - **Blame:** [naming the culprit](naming-the-culprit.md), [deadlines beyond heartbeats](deadlines.md), [timing a link](timing-a-link.md)
-- **Take-overs:** [seconds for a lost machine](seconds-for-a-lost-machine.md), [the price of a move](price-of-a-move.md), [two faults at once](two-faults-at-once.md), [what only one host holds](what-one-host-holds.md) (its wait for the first host was replaced by 18), [hosts that join](hosts-that-join.md)
+- **Take-overs:** [seconds for a lost machine](seconds-for-a-lost-machine.md), [the price of a move](price-of-a-move.md), [two faults at once](two-faults-at-once.md), [what only one host holds](what-one-host-holds.md) (its wait for the first host was replaced by 18), [hosts that join](hosts-that-join.md), [a desk that grants room to its clients](the-desk-grants-room.md)
 - **Launching:** [thousands of ranks on one machine](starting-ranks.md), [launches that failed for the wrong reason](launch-mistakes.md), [old kernels and signals](old-kernels-and-signals.md), [status and metrics](watching-a-job.md), [an install with no compiler](an-install-with-no-compiler.md)
 
 ### The library's interfaces
 
-- **State:** [catching a solver's slips](solver-slips.md), [finding what has changed](saved-state.md), [declared state](steps.md) (its steps were replaced by 19), [a solver's own files](a-solvers-files.md), [a shelf for solvers](a-shelf-for-solvers.md)
+- **State:** [catching a solver's slips](solver-slips.md), [finding what has changed](saved-state.md), [declared state](steps.md) (its steps were replaced by 19), [a solver's own files](a-solvers-files.md), [a shelf for solvers](a-shelf-for-solvers.md), [the kernel's answers as a solver's inputs](the-kernels-answers.md)
 - **Engines for solvers:** [tapes](tapes.md), [one engine for pairs](one-engine-for-pairs.md), [the propagator in C, C++ and Python](propagator-in-other-languages.md)
 - **Languages:** [the C interface](c-interface.md), [steps in C and C++](steps-in-c-and-cpp.md), [the Python package](python.md), [steps in Python](python-steps.md)
 - **MPI:** [joining from inside its job](joining-inside-mpi.md), [pages that it has pinned](pages-and-mpi.md)

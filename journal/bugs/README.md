@@ -104,6 +104,27 @@ so the code and tests that they name may be gone.
 - [A clone that had run for long replaced the job](N7-a-clone-that-had-run-long-replaced-the-job.md)
 - [A first host that returned erased its stand-in's steps](L-a-first-host-that-returned-erased-its-stand-ins-steps.md)
 - [A served job that was stopped repeated its point](L20-a-stopped-served-job-repeated-its-point.md)
+- [A host without its mount took the only copy](L-a-host-without-its-mount-took-the-only-copy.md)
+- [A second resize dropped a half-done build](L-a-second-resize-dropped-a-half-done-build.md)
+- [A job resumed on copies that nobody had read](L21-a-job-resumed-on-copies-that-nobody-had-read.md)
+- [A build was dropped while every disk was whole](L22-a-build-was-dropped-while-every-disk-was-whole.md)
+- [Parity did not outlast the loss that it promised](L23-parity-did-not-outlast-the-loss-that-it-promised.md)
+- [A client took another run for its own](L24-a-client-took-another-run-for-its-own.md)
+- [The first host of a job that began alone founded a second run](L24-a-lone-first-host-founded-a-second-run.md)
+- [A `--take-over` that stayed in a script undid confirmed steps](L24-a-take-over-that-stayed-undid-confirmed-steps.md)
+- [Building again forgot a client's build](L25-building-again-forgot-a-clients-build.md)
+- [Hosts that a shorter list left out passed for lost](L25-unlisted-hosts-passed-for-lost.md)
+- [A resize dropped a full shelf](L26-a-resize-dropped-a-full-shelf.md)
+- [A resize dropped a pairing that was started and had no layer](L26-a-resize-dropped-a-started-pairing.md)
+- [A restored array could not grow](L26-a-restored-array-could-not-grow.md)
+- [A short file ended a job that could have built again](L26-a-short-file-ended-a-job-that-could-build-again.md)
+- [Slow copies brought no local save](L26-slow-copies-brought-no-local-save.md)
+- [A killed host lost the lines of committed steps](L27-a-killed-host-lost-lines-of-committed-steps.md)
+- [A lost host took a written file with it, and the job ended with 0](L27-a-lost-host-took-a-written-file.md)
+- [A second host's late points were dropped with status 0](L27-a-second-hosts-late-points-were-dropped.md)
+- [No task of `mpirun` printed the result once its first host was replaced](L27-no-task-of-mpirun-printed-the-result.md)
+- [An overlay on a hidden tmpfs passed for a disk](N17-an-overlay-on-a-hidden-tmpfs-passed-for-a-disk.md)
+- [Hosts could differ in their settings of errors](hosts-differed-in-their-settings-of-errors.md)
 
 ## Wrong answers
 
@@ -275,6 +296,38 @@ so the code and tests that they name may be gone.
 - [`minimize` left a minimum for truncation's noise](minimize-left-a-minimum-for-noise.md)
 - [An `Objective` answered from another thread's build, and let the noise go negative](W-an-objective-answered-from-another-threads-build.md)
 - [The tolerances were misstated](the-tolerances-were-misstated.md)
+- [A multiplexer's blocks were merged unseen](N18-a-multiplexers-blocks-were-merged-unseen.md)
+- [A value drifts over many tiny rotations](N18-a-value-drifts-over-tiny-rotations.md)
+- [Files that changed unseen](N18-files-that-changed-unseen.md)
+- [Two more kinds of saved struct were edited unseen](N18-two-more-saved-structs-were-edited-unseen.md)
+- [A host that had been replaced answered for fewer steps](W-a-replaced-host-answered-for-fewer-steps.md)
+- [An error bar was false](W30-an-error-bar-was-false.md)
+- [A kernel took back what its step held](W31-a-kernel-took-back-what-its-step-held.md)
+- [A passing difference in a shared variable went unseen](W31-a-passing-difference-in-a-shared-variable.md)
+- [A ring of C++ handles was turned unseen](W31-a-ring-of-handles-was-turned-unseen.md)
+- [A solver's named arrays came back otherwise than they lay](W31-named-arrays-came-back-otherwise.md)
+- [Swapped columns were lost at a resume](W31-swapped-columns-were-lost-at-a-resume.md)
+- [An `Objective` gave wrong slopes in silence](W32-an-objective-gave-wrong-slopes-in-silence.md)
+- [A job's checks lived in Python objects](W33-a-jobs-checks-lived-in-python-objects.md)
+- [A first host that returned took a later line's step](W34-a-first-host-that-returned-took-a-later-lines-step.md)
+- [A grown job started at step 0 under another `$TMPDIR`](W34-a-grown-job-started-anew-under-another-tmpdir.md)
+- [A restore was passed over if the hosts had been reordered since](W34-a-restore-after-a-reorder-was-ignored.md)
+- [The batch script appended a file's answers again](W34-the-batch-script-appended-the-answers-again.md)
+- [A corrected preparation was another gate](W35-a-corrected-preparation-was-another-gate.md)
+- [A matrix that swaps lost its strings halfway](W35-a-matrix-that-swaps-lost-its-strings.md)
+- [OpenQASM swallowed a gate, and refused a sum](W35-openqasm-swallowed-a-gate-and-refused-a-sum.md)
+- [A call that changed nothing made a deck the job's own](W36-a-call-that-changed-nothing-made-a-deck-the-jobs-own.md)
+- [A joiner accepted another standard input](W36-a-joiner-accepted-another-standard-input.md)
+- [A solver inside MPI resumed with other arguments](W36-a-solver-inside-mpi-resumed-with-other-arguments.md)
+- [A solver resumed with another variable](W36-a-solver-resumed-with-another-variable.md)
+- [A user's bytes stayed the job's own](W36-a-users-bytes-stayed-the-jobs-own.md)
+- [Listings went unseen](W36-listings-went-unseen.md)
+- [Looks past a quota went unseen](W36-looks-past-a-quota-went-unseen.md)
+- [The tracer followed paths itself](W36-the-tracer-followed-paths-itself.md)
+- [A ladder's cut-offs depended on the processor](W37-a-ladder-climbed-by-the-processor.md)
+- [A repeated answer lost its estimate](W37-a-repeated-answer-lost-its-estimate.md)
+- [A resized build came back with other bits](W37-a-resized-build-came-back-with-other-bits.md)
+- [A stop in the first rung moved a ladder's cut-offs](W37-a-stop-in-the-first-rung-moved-the-cut-offs.md)
 
 ## Hangs and crashes
 
@@ -374,6 +427,30 @@ so the code and tests that they name may be gone.
 - [A healed cut stalled the job for as long again](a-healed-cut-stalled-as-long-again.md)
 - [Faults in a restore used up the restarts](faults-in-a-restore-used-up-the-restarts.md)
 - [A rank that ran a pass ahead met late lanes](H-a-pass-ahead-met-late-lanes.md)
+- [A job on a longer list survived no loss](H-a-longer-list-survived-no-loss.md)
+- [A job on a shorter list turned joiners away](H-a-shorter-list-turned-joiners-away.md)
+- [Many clients got a serving host killed](H19-many-clients-got-a-serving-host-killed.md)
+- [A clock and a quota decided whose a file is](H20-a-clock-and-a-quota-decided-whose-a-file-is.md)
+- [A deck that was staged by a hard link stopped the job](H20-a-deck-staged-by-a-hard-link-stopped-the-job.md)
+- [A file server within a rank hung the job](H20-a-file-server-within-a-rank-hung-the-job.md)
+- [A folder with `.pyc` in its name stopped the job](H20-a-folder-with-pyc-in-its-name-stopped-the-job.md)
+- [A linked state folder passed for an input](H20-a-linked-state-folder-passed-for-an-input.md)
+- [A rank at its tracer was called stopped](H20-a-rank-at-its-tracer-was-called-stopped.md)
+- [A signal for all processes killed the tracer](H20-a-signal-for-all-processes-killed-the-tracer.md)
+- [Tracing failed waits and cut writes short](H20-tracing-failed-waits-and-cut-writes-short.md)
+- [A resize of a late build filled the disks](H21-a-resize-of-a-late-build-filled-the-disks.md)
+- [A stop under parity chased its own saves](H21-a-stop-under-parity-chased-its-own-saves.md)
+- [One host's failed mount ended the job](H22-one-hosts-failed-mount-ended-the-job.md)
+- [A far joiner never joined](H23-a-far-joiner-never-joined.md)
+- [A job that had grown overrode or refused what its commands said](H24-a-job-that-had-grown-overrode-its-commands.md)
+- [A stale list of hosts evicted a sound one](H24-a-stale-list-evicted-a-sound-host.md)
+- [A client hung, or gave the wrong cause](H25-a-client-hung-or-gave-the-wrong-cause.md)
+- [A commit within a note was skipped](H25-a-commit-within-a-note-was-skipped.md)
+- [The turn went to the wrong client](H25-the-turn-went-to-the-wrong-client.md)
+- [A served job gave up though it answered](H26-a-served-job-gave-up-though-it-answered.md)
+- [A copy of an Estimator or an Objective had no ranks of its own](H27-a-copy-had-no-ranks-of-its-own.md)
+- [A failed launch closed an Objective](H27-a-failed-launch-closed-an-objective.md)
+- [A build that had left nothing barred every resize](N22-a-spent-build-barred-resizes.md)
 
 ## Broken bounds and promises
 
@@ -525,6 +602,11 @@ so the code and tests that they name may be gone.
 - [A `build` line replaced the job's own build by itself](a-build-line-replaced-the-jobs-own-build.md)
 - [A large build that kept going back made commits again](a-build-that-went-back-made-commits-again.md)
 - [A refusal's estimate changed after a restart, and was wild](a-refusals-estimate-changed-after-a-restart.md)
+- [Tests that failed now and then](K21-tests-that-failed-now-and-then.md)
+- [A resumed rank kept the code of its restore](N21-a-resumed-rank-kept-the-code-of-its-restore.md)
+- [Tiny early frames took twice their room](N21-tiny-early-frames-took-twice-their-room.md)
+- [`test-resume` gave a pipe to its first run alone](test-resume-gave-a-pipe-to-its-first-run-alone.md)
+- [`test-resume` passed over results that are no text](test-resume-passed-over-results-that-are-no-text.md)
 
 ## Seen once, or only in the code
 
