@@ -115,6 +115,7 @@ P is the number of processes, or *ranks*. `ising-91m` is the main job, with 91 m
 
 ### Measurements
 
+- [What the fixes to 0.3.0 cost the main job](what-the-fixes-cost.md)
 The manual has today's figures, for [one machine](../docs/speed.md), [separate machines](../docs/scale.md) and [faults](../docs/recovery-figures.md). Each line here runs from old to new.
 
 - **One machine:** [the baseline](baseline.md), [with stages and routers](one-machine-figures.md), [optimising, noise and errors](figures-of-circuits.md), [where a build's time goes](where-a-build-goes.md), [against the peers, with shelves](one-machine-against-peers.md), [0.3.0 on a quiet host](a-quiet-host.md)

@@ -49,6 +49,8 @@ def wrong_calls(
             rates = {gate.get("parameter") for gate in job["gates"] if "noise" in gate}
             moves = enumerate(zip(point, call["built_at"], strict=False))
             is_in_place = all(abs(at - own) <= 0.2501 * abs(own) for place, (own, at) in moves if place not in rates)
+        # The candidates of a pool are built at 0.
+        is_in_place &= not any(call["built_at"][len(point) :])
         yield from [f"WRONG place of the build in call {number}"] * (not is_in_place)
         built_at = call["built_at"]
         built, builds = job | {"parameters": point if call["call"] == "evaluate" else call["built_at"]}, call["builds"]

@@ -21,6 +21,6 @@ I first let blocks grow by doubling up to 4 KiB. With thousands of pairs of rank
 
 I did not charge each frame's overhead to its sender's credit. That would change the meaning of a sheaf's size, on both sides of every link, and make sheaves smaller.
 
-**Tests.** `tiny_frames_for_late_ranks_fit_it_too`, which was the expected failure, and `tiny_pieces_take_little_more_than_their_credit`, which depends on no timing. The first now looks for 5 s, as its siblings do, since the agent levels off within one. A model that did not write it found that it passed without the fix on four cores, so its limit went down to 22 MiB.
+**Tests.** `tiny_frames_for_late_ranks_fit_it_too`, which was the expected failure, and `tiny_pieces_take_little_more_than_their_credit`, which depends on no timing. A model that did not write the first found that it passed without the fix on four cores, so its limit went down to 22 MiB.
 
 **Cost.** A packed piece is copied twice more. Where a host's room limits credit, senders have a fifth less.

@@ -55,13 +55,16 @@ fn ranks_may_work_for_longer_than_the_timeout_after_they_have_left_the_job() {
 
 #[test]
 fn a_reader_that_pauses_gets_each_line_once_and_nobody_is_blamed() {
-    let (scratch, solver) = (Scratch::new(), example("talking"));
-    scratch.write("late", "");
-    let (mut run, pipe) = start_piped(&scratch, &format!("run -n 2 --machines 2 --timeout 2s -- {solver} {STEPS}"));
-    wait_for_file(&mut run, &scratch, "finished");
-    sleep(Duration::from_secs(5));
-    assert!(steps_in(&io::read_to_string(pipe).unwrap()).into_iter().eq(0..STEPS));
-    assert!(!run.finish().expect(0, &[]).stderr.contains("second copies"));
+    // Lines that are not late hold up the commit.
+    for (is_late, last_file) in [(true, "finished"), (false, "printed")] {
+        let (scratch, solver) = (Scratch::new(), example("talking"));
+        is_late.then(|| scratch.write("late", ""));
+        let (mut run, pipe) = start_piped(&scratch, &format!("run -n 2 --machines 2 --timeout 2s -- {solver} {STEPS}"));
+        wait_for_file(&mut run, &scratch, last_file);
+        sleep(Duration::from_secs(5));
+        assert!(steps_in(&io::read_to_string(pipe).unwrap()).into_iter().eq(0..STEPS));
+        assert!(!run.finish().expect(0, &[]).stderr.contains("second copies"));
+    }
 }
 
 #[test]

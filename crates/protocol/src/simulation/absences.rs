@@ -69,9 +69,8 @@ impl World {
 
     /// Judges the first word that an attempt builds again, which is its leader's.
     pub fn check_rebuild(&mut self, leader: u16, epoch: Epoch) -> Checked {
-        if self.config.rebuild == Rebuild::Never
-            || (self.config.shared_storage && self.config.rebuild != Rebuild::IfQuick)
-        {
+        let may_be_damaged = self.config.rebuild == Rebuild::IfQuick && self.files.lock().unwrap().is_harmed;
+        if self.config.rebuild == Rebuild::Never || (self.config.shared_storage && !may_be_damaged) {
             return Err(format!("{epoch:?} builds again, though it must keep its commit"));
         }
         if !self.absences.checked.insert(epoch) {

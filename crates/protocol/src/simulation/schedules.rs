@@ -98,13 +98,10 @@ pub fn run_adjusted(seed: u64, stretch: u32, adjust: fn(&mut World)) -> Checked 
     world.loss_percent = world.loss_percent.min(1);
     let verdict = match lost {
         Some(lost) if machines == 3 => world.finish_with(Some(lost), |world| {
-            give_up_save_if_asked(world, lost);
+            give_up_save_if_asked(world, lost)?;
             vouch_if_asked(world, lost)
         })?,
-        Some(lost) => world.finish_with(Some(lost), |world| {
-            give_up_save_if_asked(world, lost);
-            Ok(())
-        })?,
+        Some(lost) => world.finish_with(Some(lost), |world| give_up_save_if_asked(world, lost))?,
         None => world.finish(None)?,
     };
     match verdict {
@@ -114,15 +111,19 @@ pub fn run_adjusted(seed: u64, stretch: u32, adjust: fn(&mut World)) -> Checked 
 }
 
 /// A launch waits for a machine that has a part of its save. The oracle still holds the next one to every commit.
-fn give_up_save_if_asked(world: &mut World, lost: u16) {
+fn give_up_save_if_asked(world: &mut World, lost: u16) -> Checked {
     let asks = |agent: &Agent| {
         let awaited = agent.node.directive().waiting.as_ref();
         awaited.is_some_and(|it| it.machine == lost && it.detail.contains("give that work up with --accept-loss"))
     };
     if world.agents.iter().flatten().any(asks) {
+        if world.agents.iter().flatten().filter(|agent| asks(agent)).all(|agent| agent.has_run) {
+            return Err("machines that kept running ask for --accept-loss".into());
+        }
         world.agents.iter_mut().flatten().for_each(|agent| agent.node.stop());
         world.config.accept_loss = true;
     }
+    Ok(())
 }
 
 /// Two of three wait for the third if either was launched anew. The user steps in only once both say so, and kills

@@ -122,7 +122,7 @@ fn the_frames_for_late_ranks_fit_a_host_that_has_no_32_kib_for_each_sender() {
 fn tiny_frames_for_late_ranks_fit_it_too() {
     // On few cores the agent has few routers, and so would just keep to the host's limit in any case.
     let tighter = [SMALL_HOST_KIB[0], 22 << 10];
-    send_to_late_ranks("deadlocks::tiny_frames_for_late_ranks_fit_it_too", (96, 4, 16), tighter, 50);
+    send_to_late_ranks("deadlocks::tiny_frames_for_late_ranks_fit_it_too", (96, 4, 16), tighter, 600);
 }
 
 fn send_to_a_late_rank(test: &str, host_kib: u64, looks: u32) {

@@ -88,6 +88,7 @@ fn a_spare_joins_two_hosts_which_then_survive_a_loss() {
             (Log(&log).starts().count() > 0 && Log(&log).is_committing()).then_some(())
         });
         assert!(spare.family().iter().all(|process| process.rank.is_none()));
+        cluster.runs[0].as_mut().unwrap().let_go();
         cluster.kill(0);
         spare.rank(0);
         assert_resumed(spare.finish(), 1);

@@ -109,7 +109,8 @@ fn is_replaced_by_a_spare(machine: usize, machines: usize) {
     // One folder of two is half of them.
     let mut log = String::new();
     if machines == 2 {
-        let refused = cluster.finish().pop().unwrap();
+        let refusals = cluster.finish().into_iter().map(|host| host.expect(1, &["only half", "--take-over="]));
+        let refused = Vec::from_iter(refusals).pop().unwrap();
         log.clone_from(&refused.stderr);
         let word = refused.asked_option();
         (0..2).for_each(|machine| cluster.boot(machine, &word));

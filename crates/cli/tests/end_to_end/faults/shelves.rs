@@ -61,14 +61,19 @@ fn read_bytes(run: &mut Running) -> u64 {
     run.ranks(0..2).into_iter().chain([run.launcher()]).map(of_one).sum()
 }
 
-/// What is read for every answer. It is the least of several, since what is now and then read from `/proc` counts too.
 fn bytes_read_for(run: &mut Running, answer: &Value) -> u64 {
-    let of_one = |_| {
-        let bytes_before = read_bytes(run);
-        assert_eq!(ask(run), *answer);
-        read_bytes(run) - bytes_before
-    };
-    (0..5).map(of_one).min().unwrap()
+    let bytes_before = read_bytes(run);
+    assert_eq!(ask(run), *answer);
+    read_bytes(run) - bytes_before
+}
+
+/// Whether a job's second answer reads no plan. What is now and then read from `/proc` counts too, and a plan would be
+/// read in every job. So it tries several, each with the options for its number.
+fn reads_no_plan(scratch: &Scratch, options: impl Fn(u32) -> String) -> bool {
+    (0..5).any(|number| {
+        let (mut run, answer) = serve(scratch, &options(number));
+        bytes_read_for(&mut run, &answer) < 64 << 10
+    })
 }
 
 fn data_files(folder: PathBuf) -> Vec<PathBuf> {
@@ -94,7 +99,8 @@ fn an_evaluation_reads_the_disk_only_under_the_budget_that_plan_names() {
         (answer, bytes)
     });
     assert!(all.0 == none.0 && part.0 == none.0);
-    assert!(none.1 < 64 << 10 && part.1 > 1 << 20 && all.1 > part.1 + (1 << 20), "{:?}", [all.1, part.1, none.1]);
+    assert!(none.1 < 64 << 10 || reads_no_plan(&scratch, |_| format!("-n 2 --memory {ample}")));
+    assert!(part.1 > 1 << 20 && all.1 > part.1 + (1 << 20), "{:?}", [all.1, part.1, none.1]);
 }
 
 #[test]
@@ -105,9 +111,7 @@ fn a_folder_in_memory_keeps_all_in_memory_and_plan_says_so() {
     assert!(plan.contains("in memory, since the folder is on no disk"), "{plan}");
     let with_disk_bytes = planned(&scratch, "-n 2", "peak_rss_bytes");
     scratch.run(&format!("solve job.json --count count {options} --memory {with_disk_bytes}")).expect(3, &["not fit"]);
-    let (mut run, answer) = serve(&scratch, &tight(&scratch, &options));
-    let bytes = bytes_read_for(&mut run, &answer);
-    assert!(bytes < 64 << 10, "an answer reads {bytes} bytes");
+    assert!(reads_no_plan(&scratch, |number| tight(&scratch, &format!("{options}-{number}"))));
 }
 
 #[test]

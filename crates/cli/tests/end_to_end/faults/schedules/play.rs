@@ -20,6 +20,8 @@ struct Stage<'a> {
     command: String,
     /// The option that the job has last asked for, since one wiped folder of two is half of them.
     word: String,
+    /// It may ask once for each fault.
+    words_left: usize,
     /// `None` only between two launches.
     run: Option<Running>,
     earlier_logs: String,
@@ -43,6 +45,7 @@ pub fn play(schedule: &Schedule) -> Tally {
         scratch: &scratch,
         command: format!("{solve} {options}"),
         word: String::new(),
+        words_left: 0,
         run: None,
         earlier_logs: String::new(),
         rounds: undisturbed["rounds"].as_u64().unwrap(),
@@ -110,6 +113,8 @@ impl Stage<'_> {
         }
         self.earlier_logs += &log;
         self.word = self.run.take().unwrap().finish().asked_option();
+        assert!(self.word.starts_with("--take-over=") && self.words_left > 0, "{}", self.earlier_logs);
+        self.words_left -= 1;
         self.launch();
         false
     }
@@ -153,6 +158,7 @@ impl Stage<'_> {
             return false;
         }
         sleep(step.delay.mul_f64(haste));
+        self.words_left += 1;
         self.inflict(&step.fault).unwrap_or(false)
     }
 
