@@ -668,3 +668,9 @@ def test_a_file_that_the_job_has_only_listed_may_grow() -> None:
     finish()
     shell("echo more >> other")
     expect(0)
+
+
+@known_issue
+def test_an_old_log_may_be_opened_to_append_and_read_before_its_first_line() -> None:
+    prepare("(log := open('other', 'a')), open('other').read(), log.write('1'), log.close()")
+    expect(0)

@@ -221,3 +221,13 @@ def test_a_file_that_somebody_else_makes_while_the_job_runs_is_an_input_on_every
         expect(0, options="-n3 --machines=3")
     shutil.copy("other", "more")
     expect(2, "more has changed", "-n3 --machines=3")
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=False, reason="a known race: the signal may come before the wait")
+def test_an_ignored_signal_fails_no_timed_wait_for_events() -> None:
+    # Python's own calls would wait again.
+    wait = (
+        "import ctypes, subprocess; c = ctypes.CDLL(None); child = subprocess.Popen(['sleep', '0.5']); "
+        "print(c.epoll_wait(c.epoll_create1(0), ctypes.create_string_buffer(16), 1, 2000))"
+    )
+    assert command("watch", sys.executable, "-c", wait).stdout == "0\n"
